@@ -1,4 +1,4 @@
-//! Commits: a signed head with the mutations, term start or seal that produced it.
+//! Commits: a signed head with the mutations, term start, seal or read barrier that produced it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,6 +18,8 @@ pub enum CommitBody {
     Write(Vec<Mutation>),
     TermStart(TermStart),
     Seal(Seal),
+    /// The Merkle log root of readers' nonces. Its head has the kind of a write, and the previous head's tree.
+    ReadBarrier(Hash),
 }
 
 /// A member's durable statement that it receipts no head of a term below `term`.
@@ -132,7 +134,7 @@ impl Seal {
 impl CommitBody {
     pub fn kind(&self) -> HeadKind {
         match self {
-            Self::Write(_) => HeadKind::Write,
+            Self::Write(_) | Self::ReadBarrier(_) => HeadKind::Write,
             Self::TermStart(start) if start.follows_seal => HeadKind::TermStartAfterSeal,
             Self::TermStart(_) => HeadKind::TermStart,
             Self::Seal(_) => HeadKind::Seal,
@@ -164,12 +166,14 @@ impl CommitBody {
         }
     }
 
-    /// Returns the `batch_root` of a term start or seal. A write's depends on its headers.
+    /// Returns the `batch_root` of a term start, seal or read barrier. A write's depends on its headers.
     pub fn compute_control_root(&self) -> Option<Hash> {
         match self {
             Self::Write(_) => None,
             Self::TermStart(start) => Some(hash_object("jesper.term-start", start)),
             Self::Seal(seal) => Some(seal.compute_hash()),
+            // With the plain root, a barrier could prove records that no replica stores.
+            Self::ReadBarrier(nonce_root) => Some(hash_object("jesper.read-barrier", nonce_root)),
         }
     }
 }

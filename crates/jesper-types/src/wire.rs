@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange, MembershipDigest, MembershipUpdate,
-    NodeId, Operation, Proof, Query, RecordCounter, RecordHeader, RequestId, SavedRecord, ShardId, Signed,
-    Succession, Term,
+    BarrierNonce, BarrierProof, CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange,
+    MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query, RecordCounter, RecordHeader,
+    RequestId, SavedRecord, ShardId, Signed, Succession, Term,
     saved_encoding::{deserialize_saved, serialize_saved},
     status::NodeStatus,
 };
@@ -118,6 +118,12 @@ pub enum Request {
         shard: ShardId,
         suspect: NodeId,
     },
+    /// To the writer: commits `nonce`, and proves the last change to `range`. Answered by `ReadBarrier`.
+    ReadBarrier {
+        shard: ShardId,
+        range: KeyRange,
+        nonce: BarrierNonce,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -226,6 +232,7 @@ pub enum Response {
     },
     /// The caller does not hold the membership lock.
     LockConflict,
+    ReadBarrier(Box<BarrierProof>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -51,6 +51,7 @@ fn estimate_request_cost(request: &Request) -> u64 {
     match request {
         Request::Write(_) => MUTATION_US,
         Request::Read(_) | Request::WaitForChange { .. } => PROOF_US,
+        Request::ReadBarrier { .. } => 2 * PROOF_US,
         // Services have their own thread and their own limits per lab.
         Request::Freshness { .. }
         | Request::SavedFreshness { .. }

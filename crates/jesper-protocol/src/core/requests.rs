@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     gossip::Gossip,
     liveness::Urgency,
-    shard::LocalShard,
+    shard::{BarrierRequest, LocalShard},
     work_shares::{Account, WorkClass},
 };
 
@@ -85,6 +85,18 @@ impl Core {
             Request::SavedFreshness { shard, range } => {
                 let (local, context) = self.find_voting_shard(principal, &shard, &range)?;
                 Some(Response::Freshness(local.get_saved_freshness(context, &range)?))
+            }
+            Request::ReadBarrier { shard, range, nonce } => {
+                let (local, context, _) = self.find_shard(&shard, &range)?;
+                context
+                    .membership
+                    .authorize_read(principal, &local.descriptor().owner, &range)
+                    .map_err(deny_permission)?;
+                let request =
+                    BarrierRequest { token, lab: principal.lab(), range, nonce, received_at: context.now };
+                local.handle_read_barrier(context, request)?;
+                self.dirty.insert(shard);
+                None
             }
             Request::WaitForChange { shard, range, sequence } => {
                 let started_at = self.find_voting_shard(principal, &shard, &range)?.1.now;

@@ -26,6 +26,7 @@ mod page_records;
 mod placement;
 mod promise_state;
 mod quota;
+mod read_barriers;
 mod reads;
 mod receipt_confirmation;
 mod receipt_set;
@@ -63,7 +64,8 @@ use self::{
     resumption::ResumeRequests, role::Role, unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
 };
 pub(crate) use self::{
-    donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS,
+    donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, read_barriers::BarrierRequest,
+    write_queue::MAX_COMMIT_MUTATIONS,
 };
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 

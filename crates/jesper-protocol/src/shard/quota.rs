@@ -90,7 +90,7 @@ impl LocalShard {
     ) -> Result<u64, Rejection> {
         self.check_tail_size(context, commit)?;
         let (owner, mutations) = (self.descriptor().owner, commit.body.mutations());
-        if opens_term(commit) && !context.owner_loads.admits_term(&owner, context.now) {
+        if self.counts_as_term(context, commit) && !context.owner_loads.admits_term(&owner, context.now) {
             return Err(Rejection::DiskFull);
         }
         let has_space =
@@ -119,7 +119,7 @@ impl LocalShard {
     /// Counts an appended commit against the owner's limits. Any member can send one that fails to append.
     pub(super) fn record_admission(&mut self, context: &mut Context, commit: &Commit, excess_growth: u64) {
         let owner = self.descriptor().owner;
-        if opens_term(commit) {
+        if self.counts_as_term(context, commit) {
             context.owner_loads.record_term(owner, context.now);
         }
         if excess_growth > 0 {
@@ -146,6 +146,13 @@ impl LocalShard {
             headers.insert(&mutation.key, header);
         }
         Ok(growth)
+    }
+
+    /// No key's charge covers a read barrier either, so an owner that has used up its reserve gets them as rarely as terms.
+    fn counts_as_term(&self, context: &Context, commit: &Commit) -> bool {
+        opens_term(commit)
+            || matches!(commit.body, CommitBody::ReadBarrier(_))
+                && !context.owner_loads.has_reserve(&self.descriptor().owner)
     }
 
     fn check_tail_size(&self, context: &Context, commit: &Commit) -> Result<(), VerifyError> {

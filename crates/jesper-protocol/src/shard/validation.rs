@@ -78,6 +78,7 @@ impl LocalShard {
             CommitBody::TermStart(start) if start.follows_seal == follows_seal => Ok(()),
             CommitBody::TermStart(_) => Err(Rejection::WrongFollowsSeal { expected: follows_seal }),
             CommitBody::Seal(seal) => Ok(self.validate_seal(context, head, seal)?),
+            CommitBody::ReadBarrier(_) => Ok(()),
         }
     }
 

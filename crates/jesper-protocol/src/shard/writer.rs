@@ -10,6 +10,7 @@ use super::{
     LocalShard,
     former_writers::LatestRemoval,
     handover::DeferredPrepare,
+    read_barriers::ReadBarriers,
     receipt_confirmation::request_receipt_confirmations,
     receipt_set::{ReceiptKind, ReceiptSet},
     reconfiguration::Reconfiguration,
@@ -41,6 +42,7 @@ pub(super) struct Writer {
     pub update_count: u64,
     pub latest_removal: LatestRemoval,
     pub deferred_prepare: Option<DeferredPrepare>,
+    pub read_barriers: ReadBarriers,
     pipeline: VecDeque<PendingCommit>,
     /// The next commit with its tokens, while its expiries need further steps.
     unfinished_commit: Option<(CommitBody, Vec<u64>, ExpiryWalks)>,
@@ -139,6 +141,7 @@ impl LocalShard {
             unsent_certificate: None,
             awaited_sequences: [None; REPLICA_COUNT],
             deferred_prepare: None,
+            read_barriers: ReadBarriers::default(),
             retransmitted_at: context.now,
             certified_at: context.now,
         }));
@@ -156,7 +159,7 @@ impl LocalShard {
             })
     }
 
-    /// Returns when the queued writes may be committed, unless they wait for a certificate, or when a handover ends.
+    /// Returns when the queued writes or read barriers may be committed, unless they wait for a certificate, or when a handover ends.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
         if let Some(prepare) = &self.role.as_writer()?.deferred_prepare {
             return Some(prepare.get_deadline());
@@ -164,13 +167,21 @@ impl LocalShard {
         if self.role.as_writer()?.unfinished_commit.is_some() {
             return Some(context.now + CONTINUATION_DELAY);
         }
-        if !self.queue.has_ready_write(context) || !self.can_commit(context) {
-            return None;
-        }
-        let clock =
-            context.commit_clocks.get(&self.descriptor().slot.id).filter(|_| !self.queue.has_full_commit());
+        let times = self.get_write_time(context).into_iter().chain(self.get_barrier_time(context));
+        times.min().filter(|_| self.can_commit(context))
+    }
+
+    /// Returns when the group's clock allows the next commit.
+    pub(super) fn get_tick_time(&self, context: &Context) -> Timestamp {
         let paced_time = context.commit_pacer.get_commit_time(context.now);
-        Some(clock.map_or(context.now, |clock| clock.get_tick_time(context.now).max(paced_time)))
+        let clock = context.commit_clocks.get(&self.descriptor().slot.id);
+        clock.map_or(context.now, |clock| clock.get_tick_time(context.now).max(paced_time))
+    }
+
+    fn get_write_time(&self, context: &Context) -> Option<Timestamp> {
+        let get_time =
+            || if self.queue.has_full_commit() { context.now } else { self.get_tick_time(context) };
+        self.queue.has_ready_write(context).then(get_time)
     }
 
     /// Sends the latest certificate, unless a commit has carried it.
@@ -196,7 +207,15 @@ impl LocalShard {
         if let Some(seal) = self.advance_reconfiguration(context) {
             return self.stage_body(context, CommitBody::Seal(seal), Vec::new(), ExpiryWalks::default());
         }
-        self.get_commit_deadline(context).filter(|deadline| *deadline <= context.now)?;
+        let [is_write_due, is_barrier_due] = [self.get_write_time(context), self.get_barrier_time(context)]
+            .map(|time| time.is_some_and(|time| time <= context.now));
+        // A barrier follows the tick's write at once, so it costs the writes no tick.
+        let barriers = &mut self.role.as_writer_mut()?.read_barriers;
+        if is_barrier_due && (!is_write_due || barriers.has_missed_tick()) {
+            let body = self.build_read_barrier(context)?;
+            return self.stage_body(context, body, Vec::new(), ExpiryWalks::default());
+        }
+        is_write_due.then(|| barriers.record_write_commit())?;
         let (tokens, mutations) = self.select_mutations(context);
         self.stage_body(context, CommitBody::Write(mutations), tokens, ExpiryWalks::default())
     }
@@ -336,7 +355,8 @@ impl LocalShard {
     }
 
     pub(super) fn stop_writer(&mut self, context: &mut Context, reason: &str) {
-        let Some(writer) = self.role.take_writer() else { return };
+        let Some(mut writer) = self.role.take_writer() else { return };
+        writer.read_barriers.refuse_requests(context, &Refusal::NotWriter { hint: None }, |_| true);
         for token in writer.unfinished_commit.into_iter().flat_map(|(_, tokens, _)| tokens) {
             context.send_refusal(token, Refusal::NotWriter { hint: None });
         }
@@ -375,6 +395,7 @@ impl LocalShard {
         if is_certificate_due {
             self.send_unsent_certificate(context);
         }
+        self.expire_barrier_requests(context);
         self.check_writer_term(context);
     }
 
@@ -402,7 +423,7 @@ impl LocalShard {
         let previous = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
         let timestamp =
             body.mutations().iter().map(|mutation| mutation.request_id.created_at).fold(previous, u64::max);
-        while body.kind() != HeadKind::Write || !tokens.is_empty() {
+        while !matches!(body, CommitBody::Write(_)) || !tokens.is_empty() {
             let result = context.ledger.stage_commit_stepwise(
                 &self.shard.id,
                 term,
@@ -468,6 +489,7 @@ impl LocalShard {
         for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {
             context.pending_write_bytes -= byte_count;
             let certificate = Arc::new(self.build_certificate(context, &certified, &commit.head));
+            self.complete_read_barrier(context, &certificate);
             let batch_size = batch.headers.len() as u32;
             for (token, header) in tokens.into_iter().zip(batch.headers) {
                 let path = batch.log.prove_inclusion(header.counter.index.into(), batch_size.into());

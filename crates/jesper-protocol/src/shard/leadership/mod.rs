@@ -173,6 +173,11 @@ impl LocalShard {
         }
     }
 
+    /// Counts the replicas that are neither permanently removed nor down.
+    pub(super) fn count_available_replicas(&self, context: &Context) -> usize {
+        self.count_other_available_replicas(context, context.me.node)
+    }
+
     /// Counts the replicas other than `node` that are neither permanently removed nor down.
     fn count_other_available_replicas(&self, context: &Context, node: NodeId) -> usize {
         self.list_remaining_replicas(context)
