@@ -9,12 +9,13 @@ use std::{io, thread};
 use jesper_net::{Endpoint, Lane, NetError, PeerId, Responder, Target};
 use jesper_protocol::{Core, Output, PeerMessage};
 use jesper_types::wire::{Request, Response};
-use jesper_types::{LabId, NodeId, Principal, Timestamp, get_system_time};
+use jesper_types::{LabId, NodeId, Principal, Timestamp};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
 use crate::batching::{
     BatchPacer, CONTENDED_ITERATION_INTERVAL, Totals, compute_commit_interval, read_cpu_wait,
 };
+use crate::clock::{read_clocks, read_monotonic_time};
 use crate::clones::CloneDetector;
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
@@ -25,8 +26,6 @@ use crate::sessions::Authenticator;
 use crate::shared_commit::SharedCommit;
 use crate::{Interceptor, NodeError};
 
-/// Bounds the wait for a timeout that the core set before the system clock jumped backwards.
-const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
 /// A stopping node keeps redirecting clients and sending its last replies for at least this time.
 const MIN_HANDOVER_DURATION: Duration = Duration::from_millis(200);
 const MAX_HANDOVER_DURATION: Duration = Duration::from_secs(5);
@@ -51,7 +50,6 @@ pub struct Driver<I> {
     /// Reported in the next iteration that runs anyway, so that a resend cannot cause a busy loop.
     failed_sends: Vec<NodeId>,
     membership_generation: u64,
-    started_at: Instant,
     stopping_since: Option<Instant>,
 }
 
@@ -83,7 +81,6 @@ impl<I: Interceptor> Driver<I> {
             next_token: 0,
             shared_commit: SharedCommit::default(),
             failed_sends: Vec::new(),
-            started_at: Instant::now(),
             stopping_since: None,
         })
     }
@@ -134,8 +131,8 @@ impl<I: Interceptor> Driver<I> {
                 gather_input(&self.endpoint, iteration_started_at + iteration_interval).await;
             }
 
-            let delay = Duration::from_micros(self.core.next_timeout().saturating_sub(get_system_time()));
-            let deadline = tokio::time::Instant::now() + delay.min(MAX_TIMER_DELAY);
+            let delay = Duration::from_micros(self.core.next_timeout().saturating_sub(read_monotonic_time()));
+            let deadline = tokio::time::Instant::now() + delay;
             if timer.is_elapsed() || deadline + Duration::from_millis(1) < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
@@ -148,7 +145,9 @@ impl<I: Interceptor> Driver<I> {
     }
 
     fn run_iteration(&mut self, events: impl Iterator<Item = Event>) -> Result<(), NodeError> {
-        let now = get_system_time();
+        let clocks = read_clocks();
+        let now = clocks.monotonic;
+        self.core.set_wall_clock(clocks);
         for node in self.failed_sends.drain(..) {
             self.core.handle_link_down(now, node);
         }
@@ -157,7 +156,6 @@ impl<I: Interceptor> Driver<I> {
             self.clone_detector.record_event(&event);
             self.handle_event(now, event)?;
         }
-        self.core.set_monotonic_time(self.started_at.elapsed());
         self.core.flush(now);
         if self.clone_detector.record_incarnation(self.core.member().incarnation) {
             self.endpoint.close_links();
@@ -177,7 +175,7 @@ impl<I: Interceptor> Driver<I> {
             self.authenticator.set_membership(membership.clone());
             self.services.set_membership(membership.clone());
         }
-        let flushed_at = get_system_time();
+        let flushed_at = read_monotonic_time();
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Send(node, message) => self.send_message(node, message),

@@ -6,6 +6,7 @@
 
 mod admission;
 mod batching;
+mod clock;
 mod clones;
 mod cpu_monitor;
 mod disk_threads;

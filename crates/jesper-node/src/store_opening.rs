@@ -7,6 +7,7 @@ use jesper_protocol::Core;
 use jesper_store::{FileDisk, Ledger, StoreConfig, StoreError, quarantine_store};
 use jesper_types::get_system_time;
 
+use crate::clock::read_clocks;
 use crate::services::JOBS_DIRECTORY;
 use crate::{NodeError, store_mount, store_origin};
 
@@ -55,6 +56,6 @@ pub fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         ledger,
         Some(&config.data_directory),
         rand::random(),
-        get_system_time(),
+        read_clocks(),
     ))
 }

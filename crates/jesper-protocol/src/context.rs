@@ -53,7 +53,10 @@ pub(crate) enum Statement {
 }
 
 pub(crate) struct Context {
+    /// The monotonic clock, which includes suspension. Its origin is arbitrary, so never store or send a reading.
     pub now: Timestamp,
+    /// The wall clock minus `now`.
+    pub wall_clock_offset: i64,
     pub me: Member,
     pub key: SecretKey,
     pub rng: ChaCha8Rng,
@@ -130,6 +133,7 @@ impl Context {
     ) -> Self {
         Self {
             now,
+            wall_clock_offset: 0,
             me: Member { node, incarnation: ledger.incarnation() },
             key,
             rng: ChaCha8Rng::from_seed(seed),
@@ -178,7 +182,12 @@ impl Context {
         }
     }
 
-    /// Returns whether `duration` has passed since `start`. A clock that jumps back also expires timers.
+    /// Returns the wall clock, which can jump. Use it only for times that are stored or sent.
+    pub fn get_wall_time(&self) -> Timestamp {
+        self.now.saturating_add_signed(self.wall_clock_offset)
+    }
+
+    /// Returns whether `duration` has passed since `start`.
     pub fn has_elapsed(&self, start: Timestamp, duration: u64) -> bool {
         timer::has_elapsed(self.now, start, duration)
     }

@@ -34,6 +34,7 @@ mod work_shares;
 pub use self::core::Core;
 pub use context::Output;
 pub use message::{AgeMessage, AgeSample, LinkMessage, PeerMessage, ShardMessage};
+pub use timer::ClockReadings;
 
 /// Durations are microseconds, like timestamps.
 const MILLISECOND: u64 = 1000;

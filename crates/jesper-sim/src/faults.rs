@@ -252,9 +252,8 @@ impl Simulation {
     }
 
     fn shut_down_node(&mut self, index: usize, max_delay: u64) -> CheckResult {
-        let now = self.get_node_time(index);
         let Some(process) = &mut self.nodes[index].process else { return Ok(()) };
-        process.core.begin_shutdown(now);
+        process.core.begin_shutdown(self.scheduler.now);
         self.wake_node(index, self.scheduler.now);
         self.run_for(50 * MILLISECOND)?;
         self.restart_node(index, false, max_delay);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use jesper_protocol::{Core, Output};
+use jesper_protocol::{ClockReadings, Core, Output};
 use jesper_store::{DiskRead, Ledger, MemoryDisk, StoreConfig, StoreError, WriteBatch};
 use jesper_types::{
     NodeId, SecretKey, Timestamp,
@@ -34,6 +34,7 @@ pub struct Node {
     pub backup: Option<MemoryDisk>,
     pub process: Option<Box<Process>>,
     pub liar: Option<Liar>,
+    /// The error of the wall clock. The monotonic clock is the scheduler's.
     pub clock_offset: i64,
     pub wake_at: Option<Timestamp>,
     pub paused_until: Timestamp,
@@ -104,7 +105,7 @@ impl Simulation {
 
     /// Starts the node's process unless it is running or destroyed.
     pub fn start_node(&mut self, index: usize) -> CheckResult {
-        let (node, now) = (&self.nodes[index], self.get_node_time(index));
+        let (node, clocks) = (&self.nodes[index], self.read_clocks(index));
         if node.process.is_some() || node.is_destroyed {
             return Ok(());
         }
@@ -116,7 +117,7 @@ impl Simulation {
                     Robustness,
                     "Node({index}) cannot recover its intact disk: {error}"
                 );
-                let incarnation = if is_enforced(Rule::NewIncarnation) { now } else { 0 };
+                let incarnation = if is_enforced(Rule::NewIncarnation) { clocks.wall } else { 0 };
                 Ledger::format(Arc::new(node.disk.clone()), config, incarnation)
             }
             result => result,
@@ -142,7 +143,7 @@ impl Simulation {
             ledger,
             spill_directory.as_deref(),
             self.rng.random(),
-            now,
+            clocks,
         );
         let process = Process {
             core,
@@ -221,10 +222,11 @@ impl Simulation {
 
     /// Passes `request` from the node's own lab directly to the node, if it runs, and discards the reply.
     pub fn submit_request(&mut self, index: usize, request: Request) {
-        let (now, principal) = (self.get_node_time(index), self.pool.labs[self.nodes[index].lab].get_user());
+        let (clocks, principal) = (self.read_clocks(index), self.pool.labs[self.nodes[index].lab].get_user());
         let Some(process) = &mut self.nodes[index].process else { return };
         process.last_token += 1;
-        process.core.handle_request(now, process.last_token, &principal, request);
+        process.core.set_wall_clock(clocks);
+        process.core.handle_request(clocks.monotonic, process.last_token, &principal, request);
         self.wake_node(index, self.scheduler.now);
     }
 
@@ -239,21 +241,21 @@ impl Simulation {
 
     /// Runs one iteration of the node's event loop.
     pub fn step_node(&mut self, index: usize) -> CheckResult {
-        let (now, node_time) = (self.scheduler.now, self.get_node_time(index));
+        let (now, clocks) = (self.scheduler.now, self.read_clocks(index));
         if self.nodes[index].paused_until > now {
             self.wake_node(index, now);
             return Ok(());
         }
         let Some(mut process) = self.nodes[index].process.take() else { return Ok(()) };
         let start_work_us = process.core.get_total_work_us();
-        let result = self.feed_input(&mut process, node_time);
+        process.core.set_wall_clock(clocks);
+        let result = self.feed_input(&mut process, now);
         let node = &mut self.nodes[index];
         let process = node.process.insert(process);
         if let Err(error) = result {
             return self.handle_store_error(index, &error);
         }
-        process.core.set_monotonic_time(std::time::Duration::from_micros(now));
-        process.core.flush(node_time);
+        process.core.flush(now);
         node.max_step_work_us = node.max_step_work_us.max(process.core.get_total_work_us() - start_work_us);
         // A liar receipts commits that its disk lacks, which its own core takes for a rollback.
         let is_faulty = node.has_lost_data || node.has_lied;
@@ -285,7 +287,7 @@ impl Simulation {
             node.evicted_at = now;
             node.disk.evict_page_cache();
         }
-        let delay = process.core.next_timeout().saturating_sub(node_time);
+        let delay = process.core.next_timeout().saturating_sub(now);
         process.immediate_step_count = if delay == 0 { process.immediate_step_count + 1 } else { 0 };
         ensure!(process.immediate_step_count < MAX_IMMEDIATE_STEPS, Robustness, "Node({index}) is spinning");
         let synced_at = process.pending_batches.iter().map(|(time, _)| *time).min().unwrap_or(Timestamp::MAX);
@@ -294,11 +296,12 @@ impl Simulation {
         self.send_outputs(index)
     }
 
-    pub fn get_node_time(&self, index: usize) -> Timestamp {
-        self.scheduler.now.saturating_add_signed(self.nodes[index].clock_offset)
+    fn read_clocks(&self, index: usize) -> ClockReadings {
+        let monotonic = self.scheduler.now;
+        ClockReadings { monotonic, wall: monotonic.saturating_add_signed(self.nodes[index].clock_offset) }
     }
 
-    fn feed_input(&self, process: &mut Process, node_time: Timestamp) -> Result<(), StoreError> {
+    fn feed_input(&self, process: &mut Process, now: Timestamp) -> Result<(), StoreError> {
         for (_, batch) in process.pending_batches.extract_if(.., |(time, _)| *time <= self.scheduler.now) {
             process.core.ledger_mut().finish_write_batch(batch.execute())?;
         }
@@ -312,16 +315,16 @@ impl Simulation {
         for packet in process.inbox.drain(..) {
             match (packet.source, packet.payload) {
                 (Endpoint::Node(peer), Payload::Peer(message)) => {
-                    process.core.handle_message(node_time, self.nodes[peer].id, message)
+                    process.core.handle_message(now, self.nodes[peer].id, message)
                 }
                 (Endpoint::Node(peer), Payload::LinkDown) => {
-                    process.core.handle_link_down(node_time, self.nodes[peer].id)
+                    process.core.handle_link_down(now, self.nodes[peer].id)
                 }
                 (Endpoint::Client(client), Payload::Request(token, request)) => {
                     process.last_token += 1;
                     process.requests.insert(process.last_token, (client, token));
                     process.core.handle_request(
-                        node_time,
+                        now,
                         process.last_token,
                         &self.clients[client].principal,
                         request,

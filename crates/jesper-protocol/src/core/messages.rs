@@ -180,7 +180,7 @@ impl Core {
         let context = &mut self.context;
         let announced = context.membership.get_member(&context.me.node).incarnation;
         context.me.incarnation =
-            context.ledger.raise_incarnation(context.now.max(announced).max(lower_bound));
+            context.ledger.raise_incarnation(context.get_wall_time().max(announced).max(lower_bound));
         tracing::warn!(
             incarnation = context.me.incarnation,
             "the data directory is older than this node's own statements; rejoining as a learner"

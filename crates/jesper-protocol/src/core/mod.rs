@@ -35,6 +35,7 @@ use crate::{
     message::{PeerMessage, ShardMessage},
     rollback::RollbackDetector,
     shard::LocalShard,
+    timer::ClockReadings,
     work_shares::CONTINUATION_DELAY,
 };
 
@@ -89,9 +90,11 @@ impl Core {
         ledger: Ledger,
         spill_directory: Option<&Path>,
         seed: [u8; 32],
-        now: Timestamp,
+        clocks: ClockReadings,
     ) -> Self {
+        let now = clocks.monotonic;
         let mut context = Context::new(node, key, membership, ledger, seed, now);
+        context.wall_clock_offset = clocks.get_wall_clock_offset();
         if let Some(path) = spill_directory {
             context.directory = Directory::with_spill_file(&context.membership, path);
             context.spill_directory = Some(path.into());
@@ -142,6 +145,7 @@ impl Core {
     /// Processes all input, timers and finished writes. Call it before polling for output.
     pub fn flush(&mut self, now: Timestamp) {
         (self.context.now, self.context.exported_item_count) = (now, 0);
+        self.ages.set_monotonic_time(now);
         self.process_inbox();
         if !self.dirty.is_empty() {
             self.active_at = now;
@@ -250,9 +254,9 @@ impl Core {
         self.context.is_own_tier_unknown = is_unknown;
     }
 
-    /// Sets the reading of the process's monotonic clock, by which commits age. Call it before each flush.
-    pub fn set_monotonic_time(&mut self, time: std::time::Duration) {
-        self.ages.set_monotonic_time(time.as_micros() as u64);
+    /// Sets the wall clock. Every `now` parameter is a reading of the monotonic clock.
+    pub fn set_wall_clock(&mut self, clocks: ClockReadings) {
+        self.context.wall_clock_offset = clocks.get_wall_clock_offset();
     }
 
     /// Sets the machine's CPU utilization. A busy node delegates writers.
@@ -301,6 +305,9 @@ impl Core {
         }
         let mut suspicions: Vec<_> = suspicions.into_values().collect();
         suspicions.sort_by_key(|suspicion| suspicion.since);
+        for suspicion in &mut suspicions {
+            suspicion.since = suspicion.since.saturating_add_signed(context.wall_clock_offset);
+        }
         let statistics = context.ledger.get_statistics();
         let last_heads = self.shards.keys().filter_map(|id| context.ledger.get_shard(id)?.last_head());
         let mut peers = BTreeSet::from_iter(last_heads.map(|head| head.signer.node));
@@ -317,7 +324,7 @@ impl Core {
             slow_nodes: context.peer_latencies.list_slow_nodes(),
             receipt_latencies: context.peer_latencies.list_lab_histograms(&context.membership),
             member: context.me,
-            wall_time: context.now,
+            wall_time: context.get_wall_time(),
             disk_bytes: context.ledger.disk_bytes(),
             is_disk_full: !context.ledger.has_space(1)
                 || self.shards.values().any(|local| local.is_blocked_by_disk(context)),

@@ -50,14 +50,18 @@ impl Gossip {
         if !self.evidence.insert(context, &self.sizes, &evidence)? {
             return Ok(());
         }
-        self.penalties.record_fork(context, &evidence, context.now);
+        self.penalties.record_fork(context, &evidence, context.get_wall_time());
         record_root_conflict(context, &evidence);
         let is_excess = self.evidence.is_excess(&evidence);
         let group = if is_excess { Group::Directory } else { Group::Pool };
         self.forward_items(context, group, from, std::slice::from_ref(&evidence), GossipMessage::Evidence);
         if is_excess && self.is_directory_node {
             for node in context.membership.list_lab_nodes(&context.me.node.lab) {
-                send_message(context, node, GossipMessage::ExcessEvidence(evidence.clone(), context.now));
+                send_message(
+                    context,
+                    node,
+                    GossipMessage::ExcessEvidence(evidence.clone(), context.get_wall_time()),
+                );
             }
         }
         self.new_evidence.push(evidence);

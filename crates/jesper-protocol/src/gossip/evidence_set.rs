@@ -111,7 +111,7 @@ impl EvidenceSet {
         if self.items.contains_key(&id) {
             return Ok(false);
         }
-        self.items.insert(id, (evidence.clone(), context.now));
+        self.items.insert(id, (evidence.clone(), context.get_wall_time()));
         self.checksum ^= compute_checksum(&id);
         let ranked_ids = self.rank_items(evidence.offender());
         self.mark_excess(&ranked_ids);

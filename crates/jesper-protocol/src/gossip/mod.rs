@@ -140,8 +140,7 @@ impl Gossip {
     pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         self.forward_membership(context);
         self.send_membership_checks(context);
-        // The absolute difference also starts a round after the clock has jumped backwards.
-        if context.now.abs_diff(self.round_started_at) >= ROUND_INTERVAL_US {
+        if context.has_elapsed(self.round_started_at, ROUND_INTERVAL_US) {
             self.run_round(context);
         }
         self.flush_sizes(context);
@@ -199,7 +198,7 @@ impl Gossip {
         send_message(
             context,
             to,
-            GossipMessage::Summary { checksums, sent_at: context.now, is_reply: false },
+            GossipMessage::Summary { checksums, sent_at: context.get_wall_time(), is_reply: false },
         );
     }
 
@@ -217,7 +216,7 @@ impl Gossip {
             send_message(
                 context,
                 from,
-                GossipMessage::Summary { checksums: local, sent_at: context.now, is_reply: true },
+                GossipMessage::Summary { checksums: local, sent_at: context.get_wall_time(), is_reply: true },
             );
         }
         if local.membership != remote.membership {

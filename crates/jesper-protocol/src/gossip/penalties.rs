@@ -42,7 +42,7 @@ impl Penalties {
         let (lab, membership) = (evidence.offender(), &context.membership);
         let penalty = self.0.entry(lab).or_default();
         // A start in the future stems from a wrong clock, and must not hide later forks.
-        let started_at = if penalty.started_at > context.now { 0 } else { penalty.started_at };
+        let started_at = if penalty.started_at > context.get_wall_time() { 0 } else { penalty.started_at };
         let retired_signer = fork.list_retired_signers(membership).next();
         let is_renewed = match retired_signer {
             Some(node) => penalty.retired_signers.insert(membership.is_known_node(&node).then_some(node.key)),
@@ -80,6 +80,7 @@ impl Penalty {
     }
 }
 
+/// `started_at` is a wall time. One in the distant future stems from a wrong clock, and starts no penalty.
 pub(super) fn is_penalty_running(context: &Context, started_at: Timestamp) -> bool {
-    !context.has_elapsed(started_at, context.membership.limits().fork_penalty_ms * MILLISECOND)
+    context.get_wall_time().abs_diff(started_at) < context.membership.limits().fork_penalty_ms * MILLISECOND
 }

@@ -384,7 +384,7 @@ impl LocalShard {
             .as_ref()
             .filter(|(counter, _)| last_head.is_some_and(|head| head.counter == *counter));
         Arc::new(Report {
-            sent_at: context.now,
+            sent_at: context.get_wall_time(),
             incarnation: context.me.incarnation,
             promised_term: self.promise_state.term(),
             is_forked: self.find_stopping_fork(context).is_some(),

@@ -29,7 +29,7 @@ impl LocalShard {
             .iter()
             .filter(|member| !is_permanently_removed(context, member))
             .count() as u8;
-        let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.now };
+        let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.get_wall_time() };
         let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
         context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
     }
@@ -109,7 +109,7 @@ impl LocalShard {
 /// Returns the median of one time per lab: that of a witness, or this node's clock for its own lab.
 fn compute_median_time(context: &Context, election: &Election) -> Timestamp {
     let samples = election.witnesses().values().map(|witness| (witness.node.lab, witness.signed_at));
-    let lab_times = BTreeMap::from_iter(samples.chain([(context.me.node.lab, context.now)]));
+    let lab_times = BTreeMap::from_iter(samples.chain([(context.me.node.lab, context.get_wall_time())]));
     let mut times = Vec::from_iter(lab_times.into_values());
     times.sort_unstable();
     times[times.len() / 2]

@@ -229,9 +229,11 @@ impl LocalShard {
                 is_write_once || write.condition != Condition::Always || write.growth_refusal.is_some();
             let response = if let Err(error) = self.reauthorize_write(context, &write) {
                 Some(Response::Refused(Refusal::PermissionDenied(error.to_string())))
-            } else if let Err(refusal) =
-                context.peer_clocks.check_request_id(mutation.request_id, context.now, last_timestamp)
-                && !write.is_exempt_from(&refusal)
+            } else if let Err(refusal) = context.peer_clocks.check_request_id(
+                mutation.request_id,
+                context.get_wall_time(),
+                last_timestamp,
+            ) && !write.is_exempt_from(&refusal)
             {
                 Some(Response::Refused(refusal))
             } else if !may_be_retry && !is_conditional {

@@ -11,8 +11,12 @@ use crate::{
     workload::create_key,
 };
 
-pub(super) const SCENARIOS: &[super::Scenario] =
-    list_scenarios![write_through_wrong_writer_clock, boot_with_future_clock, resume_after_future_timestamp,];
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    write_through_wrong_writer_clock,
+    boot_with_future_clock,
+    resume_after_future_timestamp,
+    step_clocks_during_outage,
+];
 
 const YEAR: u64 = 365 * 86_400 * SECOND;
 const RESUME_TIMEOUT: u64 = 10 * SECOND;
@@ -89,6 +93,18 @@ pub fn resume_after_future_timestamp(
             Authenticity,
             "version is {version:?}, not {expected_version}"
         );
+    }
+    simulation.finish_run()
+}
+
+/// Steps of every wall clock do not end the grace period of a replica that is down.
+pub fn step_clocks_during_outage(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let shard = simulation.require_put()?.get_certified_head().map(|head| head.shard);
+    simulation.crash_node(replicas[0], false);
+    for offset in [0, YEAR, 0, YEAR] {
+        set_all_clocks(simulation, offset)?;
+        let current = simulation.require_put()?.get_certified_head().map(|head| head.shard);
+        ensure!(current == shard, Robustness, "the replica was replaced within its grace period");
     }
     simulation.finish_run()
 }
