@@ -11,6 +11,7 @@ from pathlib import Path
 
 import fsspec
 import pytest
+from pool_seeds import build_seed_options
 
 import jesper
 
@@ -40,7 +41,8 @@ class Pool:
 @contextlib.contextmanager
 def start_pool(directory):
     pool = Pool(directory)
-    pool.run_command("dev", "up", "--dir", directory, "--labs=6", "--nodes-per-lab=1", "--detach")
+    layout = ["--labs=6", "--nodes-per-lab=1", *build_seed_options(f"python/{directory.name}")]
+    pool.run_command("dev", "up", "--dir", directory, *layout, "--detach")
     try:
         yield pool
     finally:

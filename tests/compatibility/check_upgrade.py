@@ -9,12 +9,16 @@ import argparse
 import contextlib
 import random
 import re
+import shlex
 import shutil
 import signal
+import subprocess
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from pool_seeds import build_seed_options, get_test_seed
 
 from workspace import Workspace, wait_until
 
@@ -60,10 +64,15 @@ class Upgrade:
         print(f"  all {len(self.saved_values)} saved values are readable")
 
 
+def get_test_name(old_binary: Path) -> str:
+    return "upgrade/" + subprocess.check_output([old_binary, "--version"], text=True).strip()
+
+
 @contextlib.contextmanager
 def start_old_pool(old_binary: Path, new_binary: Path, options: str = "") -> Iterator[Upgrade]:
     with tempfile.TemporaryDirectory() as directory:
         upgrade = Upgrade(Workspace(old_binary, Path(directory)), Workspace(new_binary, Path(directory)))
+        options += " " + shlex.join(build_seed_options(get_test_name(old_binary)))
         upgrade.old.run_command(f"dev up --dir pool --detach --limit split_record_count=8 {options}")
         try:
             for lab in LABS:
@@ -132,6 +141,7 @@ def main() -> None:
     parser.add_argument("new_binary", type=Path)
     arguments = parser.parse_args()
     binaries = arguments.old_binary.resolve(), arguments.new_binary.resolve()
+    random.seed(get_test_seed(get_test_name(binaries[0])))
     # The nodes are detached, so SIGTERM must unwind to their clean-up.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     print("Upgrade of a stopped pool")

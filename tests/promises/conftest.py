@@ -1,17 +1,18 @@
 import shutil
 
 import pytest
+from pool_seeds import build_seed_options
 
 from dev_pool import DevPool
 
 
 @pytest.fixture
-def start_pool(tmp_path):
+def start_pool(tmp_path, request):
     pools = []
 
     def start(lab_count=8, layout=(), **limits):
         pools.append(DevPool(tmp_path / f"pool-{len(pools)}", lab_count))
-        pools[-1].start_pool(*layout, **limits)
+        pools[-1].start_pool(*layout, *build_seed_options(request.node.name), **limits)
         return pools[-1]
 
     yield start

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from .harness.support import MISSED_TRIGGER_EXIT_CODE
+from .harness.support import ASSERTION_EXIT_CODE, MISSED_TRIGGER_EXIT_CODE
 
 TIMEOUT_SECONDS = 1800
 MAX_SETUP_ATTEMPTS = 5
@@ -32,6 +32,14 @@ def pytest_generate_tests(metafunc):
         metafunc.parametrize("is_control", [metafunc.config.getoption("--control")] * repeat_count)
 
 
+def pytest_collection_modifyitems(items):
+    """Lets `xfail` accept only a failed assertion."""
+    for item in items:
+        for marker in list(item.iter_markers("xfail")):
+            options = marker.kwargs | {"raises": AssertionError}
+            item.add_marker(pytest.mark.xfail(*marker.args, **options), append=False)
+
+
 def pytest_runtest_setup(item):
     if os.geteuid() != 0:
         pytest.skip("creating namespaces and injecting faults needs root")
@@ -45,7 +53,7 @@ def is_control(request):
     return request.config.getoption("--control")
 
 
-def build_environment(temporary_directory):
+def build_environment(temporary_directory, test_name):
     """Returns an environment without the user's credentials, proxies and client config."""
     environment = {
         name: value
@@ -53,6 +61,7 @@ def build_environment(temporary_directory):
         if not name.startswith(("AWS_", "RCLONE_", "JESPER_CONFIG")) and not name.lower().endswith("_proxy")
     }
     return environment | {
+        "JESPER_TEST_NAME": test_name,
         "TMPDIR": temporary_directory,
         "PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[1]), *sys.path]),
         "PYTHONDONTWRITEBYTECODE": "1",
@@ -63,12 +72,12 @@ def build_environment(temporary_directory):
     }
 
 
-def run_isolated(arguments):
+def run_isolated(arguments, test_name):
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o1777)  # Some tests run nodes as an unprivileged user.
         return subprocess.run(
             [*UNSHARE_COMMAND, *INIT_COMMAND, sys.executable, "-m", "regressions.harness.run_test", *arguments],
-            env=build_environment(directory),
+            env=build_environment(directory, test_name),
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -77,10 +86,17 @@ def run_isolated(arguments):
 
 
 def pytest_pyfunc_call(pyfuncitem):
+    __tracebackhide__ = True
     arguments = [pyfuncitem.module.__name__, pyfuncitem.originalname, str(pyfuncitem.funcargs["is_control"])]
-    for _ in range(MAX_SETUP_ATTEMPTS):
-        if (result := run_isolated(arguments)).returncode != MISSED_TRIGGER_EXIT_CODE:
+    # Each attempt has its own seed, because a placement that prevents the trigger would do so again.
+    for attempt in range(MAX_SETUP_ATTEMPTS):
+        result = run_isolated(arguments, f"{pyfuncitem.originalname}/{attempt}")
+        output = result.stdout.decode(errors="replace")[-6000:]
+        if result.returncode != MISSED_TRIGGER_EXIT_CODE:
             break
+        pyfuncitem.warn(pytest.PytestWarning(f"attempt {attempt}: {output.splitlines()[-1]}"))
+    if result.returncode == ASSERTION_EXIT_CODE:
+        raise AssertionError(output)
     if result.returncode != 0:
-        pytest.fail(result.stdout.decode(errors="replace")[-6000:], pytrace=False)
+        pytest.fail(output, pytrace=False)
     return True

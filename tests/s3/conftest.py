@@ -26,7 +26,7 @@ def environment(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def pool(tmp_path_factory):
-    with Pool(tmp_path_factory.mktemp("pool")) as pool:
+    with Pool("shared", tmp_path_factory.mktemp("pool")) as pool:
         yield pool
 
 

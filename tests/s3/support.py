@@ -14,6 +14,7 @@ from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
+from pool_seeds import build_seed_options
 
 ACCESS_KEY = "test-access-key"
 SECRET_KEY = "test-secret-key"
@@ -22,9 +23,9 @@ MIB = 1 << 20
 
 
 class Pool:
-    def __init__(self, directory, *options):
+    def __init__(self, name, directory, *options):
         self.directory = directory
-        self.options = options
+        self.options = [*options, *build_seed_options(f"s3/{name}")]
 
     def __enter__(self):
         self.run_command("dev", "up", "--dir", self.directory, "--nodes-per-lab=1", "--detach", *self.options)

@@ -45,7 +45,7 @@ def pause_nodes(pool, names):
 def test_clients_fail_while_one_shard_is_unavailable(tmp_path):
     # The halves of a split share their replicas, unless the owner has a second node to write another group.
     pool = Pool(
-        tmp_path / "pool", "--labs=10", "--first-lab-nodes=2", "--seed=1", "--limit=split_record_count=50"
+        "outage", tmp_path / "pool", "--labs=10", "--first-lab-nodes=2", "--limit=split_record_count=50"
     )
     with pool, pool.start_gateway("--timeout=2s") as gateway:
         s3 = gateway.create_client(retries={"total_max_attempts": 1})

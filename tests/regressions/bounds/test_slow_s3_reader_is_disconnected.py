@@ -4,6 +4,7 @@ import os
 import time
 
 import pytest
+from botocore.exceptions import IncompleteReadError, ResponseStreamingError
 
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway
@@ -21,4 +22,8 @@ def test_slow_s3_reader_is_disconnected(is_control):
         for _ in range(80):
             parts.append(body.read(200_000 if is_control else 500))
             time.sleep(1)
-        assert b"".join(parts) + body.read() == value
+        try:
+            parts.append(body.read())
+        except (IncompleteReadError, ResponseStreamingError) as error:
+            raise AssertionError("the gateway has closed the connection") from error
+        assert b"".join(parts) == value

@@ -1,11 +1,14 @@
 """A loopback pool with the layout of `jesper dev up`, and its command line."""
 
 import json
+import os
 import shutil
 import subprocess
 import tempfile
 import time
 from pathlib import Path
+
+from pool_seeds import build_seed_options
 
 from .nodes import NodeSet
 from .support import describe_result, describe_status, require, wait_until, write_files
@@ -24,7 +27,8 @@ class Pool(NodeSet):
         self.is_text = is_text
         self.directory = self.root / "pool"
         layout = layout or ("--labs=6", "--nodes-per-lab=1")
-        self.run_checked("dev", "up", "--dir", self.directory, "--no-start", *layout, lab=None)
+        seed_options = build_seed_options(os.environ["JESPER_TEST_NAME"], has_hosts="--hosts" in layout)
+        self.run_checked("dev", "up", "--dir", self.directory, "--no-start", *seed_options, *layout, lab=None)
         paths = sorted(self.directory.glob("lab-*/nodes/*"))
         self.node_directories = {f"{path.parts[-3]}.{path.name}": path for path in paths}
 

@@ -4,14 +4,15 @@ import time
 
 MIB = 1 << 20
 MISSED_TRIGGER_EXIT_CODE = 3
+ASSERTION_EXIT_CODE = 4
 
 
 class HarnessError(RuntimeError):
-    """A step that the scenario depends on has failed."""
+    """A step that the scenario depends on has failed. Unlike an assertion, this also fails a test marked `xfail`."""
 
 
 class MissedTriggerError(Exception):
-    """The test has lost a race of its own set-up, so the run says nothing about the bug and is repeated."""
+    """The placement or a race prevented the trigger, so the test starts again with its next seed."""
 
 
 def require(condition, message):

@@ -1,22 +1,28 @@
 //! Runs the shipped binary against pools of real node processes.
 
+use std::cell::Cell;
 use std::io::Write;
+use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use jesper_admin::{DevLayout, DevNode, DevPool};
+use jesper_admin::{DevHosts, DevLayout, DevNode, DevPool};
 use serde_json::Value;
 use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_jesper");
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const BASE_PORT: u16 = 10_000;
+const RESERVATION_PORT: u16 = BASE_PORT - 1;
+const CHECKED_PORT_COUNT: usize = 256;
 
 /// A running pool in a temporary directory. Dropping it kills the nodes; a failing test prints their logs.
 pub struct TestPool {
     pool: DevPool,
     directory: TempDir,
+    host_reservation: Option<TcpListener>,
 }
 
 /// The result of one command.
@@ -39,17 +45,24 @@ impl TestPool {
         test_pool
     }
 
-    /// Creates the pool without starting its nodes.
+    /// Creates the pool without starting its nodes. Its keys, addresses and placement derive from the test's name.
     pub fn create_with(layout: &DevLayout) -> Self {
         let directory = TempDir::new().unwrap();
+        let seed = derive_pool_seed();
+        let reservation = reserve_loopback_host(&seed);
+        let names = vec![reservation.local_addr().unwrap().ip().to_string()];
+        let hosts = Some(DevHosts { names, base_port: BASE_PORT, local_host: None });
+        let layout = DevLayout { seed: Some(seed), hosts, ..layout.clone() };
         layout.create_pool(&directory.path().join("pool")).unwrap();
-        Self::open_existing(directory)
+        let mut test_pool = Self::open_existing(directory);
+        test_pool.host_reservation = Some(reservation);
+        test_pool
     }
 
     /// Opens the stopped pool in the subdirectory `pool` of `directory`.
     pub fn open_existing(directory: TempDir) -> Self {
         let pool = DevPool::open(&directory.path().join("pool"), Path::new(EXECUTABLE)).unwrap();
-        Self { pool, directory }
+        Self { pool, directory, host_reservation: None }
     }
 
     /// Returns the path of `name` in the commands' working directory.
@@ -151,6 +164,27 @@ impl Output {
     pub fn parse_json_lines(self) -> Vec<Value> {
         self.into_text().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
+}
+
+/// Returns the seed of the test's next pool. `JESPER_TEST_SEED` selects other seeds than those of the default run.
+fn derive_pool_seed() -> String {
+    thread_local!(static POOL_COUNT: Cell<usize> = const { Cell::new(0) });
+    let run_seed = std::env::var("JESPER_TEST_SEED").unwrap_or("0".into());
+    let pool_index = POOL_COUNT.replace(POOL_COUNT.get() + 1);
+    format!("{}/{run_seed}/{pool_index}", std::thread::current().name().unwrap())
+}
+
+/// Reserves the first address of `seed` that no other pool uses. Placement depends on the nodes' addresses.
+fn reserve_loopback_host(seed: &str) -> TcpListener {
+    let try_reserve = |index: u8| {
+        let digest = *blake3::hash(format!("{seed}/{index}").as_bytes()).as_bytes();
+        let host = Ipv4Addr::new(127, 1 + digest[0] % 254, digest[1], 1);
+        let reservation = TcpListener::bind((host, RESERVATION_PORT)).ok()?;
+        // The nodes of an interrupted run can outlive its reservation.
+        let mut ports = (BASE_PORT..).take(CHECKED_PORT_COUNT);
+        ports.all(|port| TcpListener::bind((host, port)).is_ok()).then_some(reservation)
+    };
+    (0..u8::MAX).find_map(try_reserve).expect("no loopback address is free")
 }
 
 /// Runs `jesper` in `working_directory` without a client config.
