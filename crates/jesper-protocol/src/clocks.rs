@@ -3,14 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use jesper_types::{LabId, REQUEST_ID_RETENTION_US, RequestId, Timestamp, wire::Refusal};
+use jesper_types::{LabId, MAX_CLOCK_SKEW_US, REQUEST_ID_RETENTION_US, RequestId, Timestamp, wire::Refusal};
 
 use crate::SECOND;
 
 const MAX_SAMPLE_AGE_ROUNDS: usize = 30;
 const SAMPLE_RENEWAL_ROUNDS: usize = MAX_SAMPLE_AGE_ROUNDS / 2;
 const MIN_SAMPLE_COUNT: usize = 2;
-const MAX_CLOCK_SKEW: u64 = 300 * SECOND;
 
 /// Per other lab, its latest reported time with the number of gossip rounds since then.
 #[derive(Default)]
@@ -29,10 +28,10 @@ impl PeerClocks {
         now: Timestamp,
         head_timestamp: Timestamp,
     ) -> Result<(), Refusal> {
-        if !self.is_confirmed(now, |time| id.created_at.saturating_sub(time) <= MAX_CLOCK_SKEW) {
+        if !self.is_confirmed(now, |time| id.created_at.saturating_sub(time) <= MAX_CLOCK_SKEW_US) {
             return Err(Refusal::Invalid(format!(
                 "the client's clock is more than {} s ahead of the pool's clocks",
-                MAX_CLOCK_SKEW / SECOND
+                MAX_CLOCK_SKEW_US / SECOND
             )));
         }
         let is_retained = |time: Timestamp| time.saturating_sub(id.created_at) <= REQUEST_ID_RETENTION_US;

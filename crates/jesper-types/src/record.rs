@@ -15,6 +15,8 @@ const MAX_RECEIPT_METADATA_BYTES: usize = 2048 + crate::MAX_ROOT_ROTATIONS * (32
 pub const MAX_REMOVED_RANGES: usize = 1024;
 /// A writer may refuse a request once its id is this old, so its index needs no older links.
 pub const REQUEST_ID_RETENTION_US: u64 = 600_000_000;
+/// A writer refuses a request id that is further ahead of the pool's clocks.
+pub const MAX_CLOCK_SKEW_US: u64 = 300_000_000;
 
 /// Identifies one write across its retries.
 #[derive(
