@@ -147,6 +147,8 @@ pub enum ResumePolicy {
     /// Keeps one branch, preferably the one that holds the head with hash `saved_head`.
     /// It also lets a shard of which no copy remains continue empty.
     Forced { saved_head: Option<Hash> },
+    /// Only lets a shard of which no copy remains continue empty. It ends no fork, and gets [`Refusal::Forked`].
+    Repair,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

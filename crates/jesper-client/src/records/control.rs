@@ -209,6 +209,12 @@ impl<E: Environment> RecordClient<E> {
         self.resume_with_successors(shard, ResumePolicy::Forced { saved_head }).await
     }
 
+    /// Lets `shard` of this client's lab continue empty if no copy of it remains, which is a possible loss.
+    /// It fails with [`Error::Forked`] instead of ending a fork.
+    pub async fn repair_shard(&self, shard: &Shard) -> Result<()> {
+        self.resume_with_successors(shard, ResumePolicy::Repair).await
+    }
+
     /// A fork also stops the successors of `shard`, unless the resumption itself has signed the seal.
     async fn resume_with_successors(&self, shard: &Shard, policy: ResumePolicy) -> Result<()> {
         let result = self.call_owner(shard, Request::Resume { shard: shard.id, policy }).await;
@@ -301,6 +307,7 @@ impl<E: Environment> RecordClient<E> {
         let mut writers = writers.into_iter().cycle();
         let mut failures = BTreeMap::new();
         let mut target = writers.next();
+        let is_repair = matches!(request, Request::Resume { policy: ResumePolicy::Repair, .. });
         while let Some(node) = target
             && let now = self.environment().get_time()
             && now < deadline
@@ -315,6 +322,11 @@ impl<E: Environment> RecordClient<E> {
             }
             target = match &answer {
                 Answer::Refused(Refusal::NotWriter { hint: Some(hint) }) => Some(*hint),
+                Answer::Refused(Refusal::Forked(evidence))
+                    if is_repair && evidence.verify(&self.get_membership(), self.verifier()).is_ok() =>
+                {
+                    return Err(Error::Forked(evidence.clone()));
+                }
                 Answer::Refused(refusal)
                     if matches!(refusal, Refusal::Moved(_))
                         || Error::from_final_refusal(refusal).is_some() =>

@@ -24,12 +24,25 @@ impl ResumeRequests {
         self.0.is_empty()
     }
 
-    /// If a request accepts data loss, returns the `saved_head` of the latest such request.
+    /// If a request accepts the loss of every copy, returns the `saved_head` of the latest such request.
     pub fn find_forced(&self) -> Option<Option<Hash>> {
-        self.0.iter().rev().find_map(|(_, policy, _)| match policy {
-            ResumePolicy::Lossless => None,
-            ResumePolicy::Forced { saved_head } => Some(*saved_head),
+        self.find_branch_choice().or_else(|| self.list_policies().any(is_repair).then_some(None))
+    }
+
+    /// If a request accepts the loss of a fork's branch, returns the `saved_head` of the latest such request.
+    fn find_branch_choice(&self) -> Option<Option<Hash>> {
+        self.list_policies().rev().find_map(|policy| match policy {
+            ResumePolicy::Lossless | ResumePolicy::Repair => None,
+            ResumePolicy::Forced { saved_head } => Some(saved_head),
         })
+    }
+
+    fn may_end_fork(&self) -> bool {
+        !self.list_policies().all(is_repair)
+    }
+
+    fn list_policies(&self) -> impl DoubleEndedIterator<Item = ResumePolicy> {
+        self.0.iter().map(|(_, policy, _)| *policy)
     }
 
     fn complete_all(&mut self, context: &mut Context) {
@@ -61,6 +74,7 @@ impl LocalShard {
     /// Starts a resumption if one is needed. Evidence can reach this node after the request, so only the replicas'
     /// later reports show that none is.
     fn confirm_resume_requests(&mut self, context: &mut Context) {
+        self.refuse_repairs_of_fork(context);
         let Some(&(.., received_at)) = self.unconfirmed_resume_requests.0.last() else { return };
         let is_running = |replica: &&Member| {
             self.anti_entropy
@@ -70,7 +84,9 @@ impl LocalShard {
         };
         // This node's last head may start a later term that no quorum ever accepted.
         let era = self.get_certified_counter(context).map_or(0, |counter| counter.term.era());
-        let may_be_stopped = !self.role.is_writer() && self.list_forked_terms().any(|term| term.era() >= era);
+        let may_be_stopped = self.unconfirmed_resume_requests.may_end_fork()
+            && !self.role.is_writer()
+            && self.list_forked_terms().any(|term| term.era() >= era);
         if may_be_stopped || self.may_have_lost_values(context) {
             self.resume_requests.0.append(&mut self.unconfirmed_resume_requests.0);
         } else if self.descriptor().replicas.iter().filter(is_running).count() >= REPLICA_MAJORITY {
@@ -80,9 +96,19 @@ impl LocalShard {
         }
     }
 
+    /// A repair stays in its era, so evidence that arrives after its seal stops the successor instead.
+    fn refuse_repairs_of_fork(&mut self, context: &mut Context) {
+        let Some(evidence) = self.find_stopping_fork(context).cloned() else { return };
+        for list in [&mut self.resume_requests, &mut self.unconfirmed_resume_requests] {
+            for (token, ..) in list.0.extract_if(.., |(_, policy, _)| is_repair(*policy)) {
+                context.send_refusal(token, Refusal::Forked(evidence.clone()));
+            }
+        }
+    }
+
     /// Returns `number`, or during a resumption the first term number from `number` on whose era has no fork.
     pub(super) fn skip_forked_eras(&self, mut number: u64) -> u64 {
-        while !self.resume_requests.is_empty()
+        while self.resume_requests.may_end_fork()
             && let era = (Term { number, nonce: 0 }).era()
             && self.list_forked_terms().any(|term| term.era() == era)
             && let Some(next) = (era + 1).checked_mul(Term::ERA_LENGTH)
@@ -121,7 +147,7 @@ impl LocalShard {
     ) -> Result<Option<LogEntry>, Refusal> {
         let Some(promises) = self.list_remaining_promises(context, election) else { return Ok(None) };
         let branches = list_possibly_saved(&promises);
-        let forced = self.resume_requests.find_forced();
+        let forced = self.resume_requests.find_branch_choice();
         if branches.len() > 1 && forced.is_none() && is_enforced(Rule::ResumeWithoutLoss) {
             return Err(Refusal::Invalid(format!(
                 "{} branches of the fork may hold saved writes, because a replica is permanently removed; resume with --force to keep one",
@@ -148,4 +174,8 @@ impl LocalShard {
         };
         Ok(branches.into_iter().max_by_key(get_priority).map(|branch| branch.get_last_entry()))
     }
+}
+
+fn is_repair(policy: ResumePolicy) -> bool {
+    matches!(policy, ResumePolicy::Repair)
 }
