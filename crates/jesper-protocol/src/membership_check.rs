@@ -1,7 +1,7 @@
 //! Decides whether this node may have missed a revocation, because it was down, paused or cut off.
 //!
 //! Replicas cannot check a value's data key, so the writer saves no new private value until it has fetched the
-//! membership from the replicas of three labs.
+//! membership from the replicas of three labs. Until then it also denies no write for a data key that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 

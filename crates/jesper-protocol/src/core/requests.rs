@@ -53,9 +53,9 @@ impl Core {
         let membership = &self.context.membership;
         Ok(match request {
             Request::Write(write) => {
-                membership
-                    .authorize_write(principal, &write.key, &write.operation)
-                    .map_err(deny_permission)?;
+                if let Err(error) = membership.authorize_write(principal, &write.key, &write.operation) {
+                    return Err(self.refuse_unauthorized_write(principal, &write, error));
+                }
                 let (local, context, gossip) =
                     self.find_owned_shard(principal, &write.shard, Some(&write.key))?;
                 local.handle_write(context, gossip, token, principal.key(), write)?;
@@ -182,6 +182,31 @@ impl Core {
                 return Err(Refusal::Invalid(format!("the node runs no service named {name:?}")));
             }
         })
+    }
+
+    /// A key ring that this node has missed can make the data key valid, so the client repeats the write until a
+    /// membership check has ended.
+    fn refuse_unauthorized_write(
+        &mut self,
+        principal: &Principal,
+        write: &WriteRequest,
+        error: AccessError,
+    ) -> Refusal {
+        if !matches!(error, AccessError::UnknownDataKey | AccessError::DivergentKeyRings)
+            || self.context.membership_check.is_current(self.context.now)
+        {
+            return deny_permission(error);
+        }
+        match self.find_owned_shard(principal, &write.shard, Some(&write.key)) {
+            Ok((local, context, gossip)) => {
+                context
+                    .membership_check
+                    .add_candidates(local.descriptor().replicas.map(|replica| replica.node));
+                gossip.send_membership_checks(context);
+                Refusal::CatchingUp
+            }
+            Err(refusal) => refusal,
+        }
     }
 
     /// A failover that follows needs no further timeout, and finds the connections to the replicas open.
