@@ -50,25 +50,6 @@ def get_source_start(instruction: dis.Instruction) -> tuple[int | None, int] | N
     return None if positions is None or positions.col_offset is None else (positions.lineno, positions.col_offset)
 
 
-def find_finalized_wrapper() -> object:
-    """Returns the wrapper whose `__del__` makes the call, or None."""
-    for frame in iterate_frames():
-        if get_package(frame) not in WRAPPER_PACKAGES:
-            break
-        if frame.f_code.co_name == "__del__" and hasattr(wrapper := frame.f_locals.get("self"), "__dict__"):
-            return wrapper
-    return None
-
-
-def has_program_finalizer() -> bool:
-    """Returns whether a finalizer that the program has defined makes the call."""
-    return isinstance(sys.exception(), GeneratorExit) or any(
-        get_package(frame) == "weakref"
-        or (frame.f_code.co_name == "__del__" and get_package(frame) not in WRAPPER_PACKAGES)
-        for frame in iterate_frames()
-    )
-
-
 def has_literal_caller() -> bool:
     """Returns whether zarr or an fsspec mapper makes the call. Both pass keys to calls that expand patterns."""
     for frame in iterate_frames():

@@ -13,7 +13,7 @@ from jesper._filesystem_files import TransactionalWriter
 from jesper._filesystem_invalidation import CacheDirectory, CacheRead, invalidate_copies
 from jesper._native import CHUNK_BYTES, Writer
 from jesper._types import BytesLike
-from jesper.errors import InvalidArgumentError, JesperError
+from jesper.errors import InvalidArgumentError
 from jesper.files import _writers
 
 
@@ -52,7 +52,7 @@ class CachedWriter(TransactionalWriter):
                 isinstance(other, CachedWriter)
                 and (other.address, other._pid) == (self.address, self._pid)
                 and os.path.dirname(other.name) == os.path.dirname(self.name)
-                and not (other is self or other._is_aborted or (other.closed and other in transaction_entries))
+                and not (other is self or (other.closed and other in transaction_entries))
                 and os.path.exists(other.name)
             ):
                 raise InvalidArgumentError(
@@ -99,6 +99,11 @@ class CachedWriter(TransactionalWriter):
                 os.remove(self.name)
                 self._file.close()
 
+    def __del__(self) -> None:
+        super().__del__()
+        if self._writer is not None:
+            self.discard()
+
     def commit(self) -> None:
         # Another thread can change the key between this commit and the replacement of the copy.
         with self._cache_read:
@@ -113,9 +118,6 @@ class CachedWriter(TransactionalWriter):
                     # If the copy were removed first, another process could replace it with an earlier download.
                     os.replace(self.name, self._cache_path)
                     is_replaced = True
-                elif not self._is_discarded:
-                    # The commit is deferred until the process exits.
-                    os.remove(self.name)
         finally:
             if self._is_copy_outdated and not is_replaced:
                 with contextlib.suppress(OSError):
@@ -127,9 +129,6 @@ class CachedWriter(TransactionalWriter):
         return invalidate_copies(self.address, excluded_path=self._cache_path, excluded_read=self._cache_read)
 
     def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
-        # A forked child shares the descriptor, and flushes its copies of all buffers when it exits.
-        if self._pid != os.getpid():
-            raise JesperError(f"cannot write {self.path!r}, because it was opened before the fork")
         if view.nbytes:
             self._unmodified_digest = None
         self._file.write(data)

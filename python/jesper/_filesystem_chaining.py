@@ -10,7 +10,7 @@ from fsspec.spec import AbstractFileSystem
 
 from jesper._callers import has_omitting_mapper
 from jesper._filesystem_cached_writer import CachedWriter
-from jesper._filesystem_files import close_writers, create_exists_error
+from jesper._filesystem_files import create_exists_error, discard_open_writers
 from jesper._filesystem_overlay import overlay_files
 from jesper._filesystem_transaction import FileTransaction, IndexedEntryQueue, KeyChange, create_order_error
 
@@ -44,7 +44,7 @@ class CacheTransaction(FileTransaction):
     def _commit_entries(self, entries: list[Any]) -> None:
         if self._target._intrans:
             # The enclosing transaction orders these files among its own changes.
-            close_writers(entries)
+            discard_open_writers(entries)
             self._target._deferred_changes.opened_addresses.update(file.address for file in entries)
             self._target.transaction.files.extend(entries)
         else:

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import gc
 import io
 import itertools
 import os
@@ -10,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from types import TracebackType
-from typing import Any, BinaryIO, Self
+from typing import Any, BinaryIO
 
 from fsspec.compression import compr, register_compression
 
@@ -18,9 +17,7 @@ from jesper._filesystem_invalidation import invalidate_copies
 from jesper._native import Writer
 from jesper._types import BytesLike
 from jesper.errors import ConflictError, JesperError
-from jesper.files import ObjectReader, ObjectWriter
-
-BUFFERING_WRAPPERS = (io.TextIOWrapper, io.BufferedWriter)
+from jesper.files import ObjectReader, ObjectWriter, report_unsaved_file
 
 # The order of a transaction's commits. A file takes a new number when it is closed.
 sequence_numbers = itertools.count()
@@ -62,20 +59,12 @@ class TransactionalWriter(ObjectWriter):
             self.commit()
 
 
-def close_writers(writers: list[TransactionalWriter]) -> None:
-    """Closes the writers that are still open, after the wrappers that buffer a part of their contents."""
+def discard_open_writers(writers: list[TransactionalWriter]) -> None:
+    """The end of a transaction cannot know whether a file that is still open is complete."""
     for writer in writers:
-        if writer._is_aborted and not writer.closed:
-            writer._discard_unclosed_file()
-    close_layers([(writer.compressor and writer.compressor()) or writer for writer in writers if not writer.closed])
-
-
-def close_layers(files: list[io.IOBase]) -> None:
-    if files:
-        # fsspec and programs create these wrappers without telling the wrapped file.
-        close_layers([file for file in gc.get_referrers(*files) if isinstance(file, BUFFERING_WRAPPERS)])
-        for file in files:
-            file.close()
+        if not writer.closed:
+            report_unsaved_file(writer.address, "it was still open at the end of its transaction")
+            writer._discard_with_wrappers()
 
 
 class CompressedWriter(io.BufferedIOBase):
@@ -106,13 +95,9 @@ class CompressedWriter(io.BufferedIOBase):
         return memoryview(data).nbytes
 
     def close(self) -> None:
-        if not (self._writer._is_wrapper_finalizing and self._writer._is_in_with_block):
+        if not self._writer._is_closed_by_finalizer():
             self._close_compressor()
-        self._writer.close()
-
-    def __enter__(self) -> Self:
-        self._writer.__enter__()
-        return self
+            self._writer._close_explicitly()
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
@@ -122,7 +107,10 @@ class CompressedWriter(io.BufferedIOBase):
         self._writer.__exit__(error_type, error, traceback)
 
     def __del__(self) -> None:
-        """The base class would close the file, and so save it."""
+        """The finalizer of a discarded file's compressor would print the error of its last write."""
+        if self.closed:
+            with contextlib.suppress(ValueError):
+                self._compressor.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:
         self._writer._dealloc_warn(wrapper)

@@ -13,7 +13,7 @@ from fsspec.asyn import _run_coros_in_chunks, get_loop, sync
 from fsspec.transaction import Transaction
 
 from jesper._event_loop import run_operation
-from jesper._filesystem_files import CompressedWriter, TransactionalWriter, close_writers, sequence_numbers
+from jesper._filesystem_files import CompressedWriter, TransactionalWriter, discard_open_writers, sequence_numbers
 from jesper._filesystem_invalidation import invalidate_copies
 from jesper._native import Operation, Saved, StagedWrite
 from jesper.errors import InvalidArgumentError, JesperError
@@ -177,7 +177,7 @@ def require_no_aborted_transaction(filesystem: object) -> None:
 
 
 def commit_entries(entries: list[Any]) -> None:
-    close_writers([entry for entry in entries if isinstance(entry, TransactionalWriter)])
+    discard_open_writers([entry for entry in entries if isinstance(entry, TransactionalWriter)])
     for _, group in itertools.groupby(entries, lambda entry: getattr(entry, "batch", entry)):
         batch = list(group)
         if isinstance(batch[0], KeyChange):

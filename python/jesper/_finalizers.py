@@ -1,65 +1,35 @@
-"""Determines why a wrapper's finalizer runs, and so whether its file may be incomplete."""
+"""Tells the program's `close` from that of a finalizer, which cannot know whether the file is complete."""
 
-import contextlib
-import enum
+import functools
 import gc
 import sys
-import threading
-from types import TracebackType
+import weakref
 
-from jesper._callers import get_package, iterate_frames
-from jesper._native import is_collecting_cycles, is_deallocating, is_deallocation_postponed, record_collection_phase
-
-# Most exceptions use the deallocator of one of these classes. `SystemExit` has its own.
-ERROR_CLASSES: list[type] = [BaseException, AttributeError, ImportError, OSError, UnicodeEncodeError]
-
-_has_program_failed = False
+from jesper._callers import iterate_frames
+from jesper._native import is_collecting_cycles, list_destructors, list_stack_functions, record_collection_phase
 
 gc.callbacks.append(record_collection_phase)
 
 
-class DropCause(enum.Enum):
-    # An ordinary statement or return has released the last reference.
-    PROGRAM = enum.auto()
-    # An exception has released it, or a reference cycle, which can contain an exception.
-    FAILURE = enum.auto()
-    # The interpreter is exiting with a status that is not known yet.
-    EXIT = enum.auto()
-
-
-def find_drop_cause() -> DropCause:
-    if _has_program_failed or is_deallocating(ERROR_CLASSES):
-        return DropCause.FAILURE
-    if sys.is_finalizing():
-        return DropCause.EXIT
-    if is_deallocating([TracebackType]) or is_deallocation_postponed():
-        return DropCause.EXIT if has_script_ended() else DropCause.FAILURE
-    return DropCause.FAILURE if is_collecting_cycles() else DropCause.PROGRAM
-
-
-def has_script_ended() -> bool:
-    """Python releases the traceback of `SystemExit` in this state, before it calls the `atexit` handlers."""
-    return (
-        threading.get_ident() == threading.main_thread().ident
-        and getattr(sys, "last_value", None) is None
-        and all(get_package(frame) == "jesper" for frame in iterate_frames())
+def count_running_finalizers() -> int:
+    """Counts the calls on this thread's stack that finalize an object, in Python or in native code."""
+    destructors = find_destructors(len(sys.modules))
+    native_count = sum(function in destructors for function in list_stack_functions())
+    python_count = sum(
+        frame.f_code.co_name == "__del__" or frame.f_code is weakref.finalize.__call__.__code__
+        for frame in iterate_frames()
     )
+    # The cycle collector runs finalizers before it calls any destructor.
+    return native_count + python_count + is_collecting_cycles()
 
 
-def record_program_failure() -> None:
-    """Python clears `sys.last_value` before it finalizes the files that are still open."""
-    global _has_program_failed
-    _has_program_failed = getattr(sys, "last_value", None) is not None
-
-
-def release_aborted_frames() -> None:
-    """Drops the files that only stored exceptions hold. Python's last collection would mix them with finished ones."""
-    global _has_program_failed
-    previous_value, _has_program_failed = _has_program_failed, True
-    try:
-        for traceback in [entry for entry in gc.get_objects() if type(entry) is TracebackType]:
-            # A daemon thread can still execute the frame.
-            with contextlib.suppress(RuntimeError):
-                traceback.tb_frame.clear()
-    finally:
-        _has_program_failed = previous_value
+@functools.lru_cache(maxsize=1)
+def find_destructors(module_count: int) -> frozenset[int]:
+    """Returns the native destructors of all classes. Only an import, which changes `module_count`, adds one."""
+    classes_by_id: dict[int, type] = {}
+    pending_classes: list[type] = [object]
+    while pending_classes:
+        if id(current_class := pending_classes.pop()) not in classes_by_id:
+            classes_by_id[id(current_class)] = current_class
+            pending_classes += type.__subclasses__(current_class)
+    return frozenset(list_destructors(list(classes_by_id.values())))

@@ -3,25 +3,24 @@
 import asyncio
 import atexit
 import errno
+import functools
 import gc
 import inspect
 import io
 import itertools
-import logging
 import sys
 import threading
-import warnings
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from types import TracebackType
-from typing import Any, Self, TypeVar
+from typing import TypeVar
 
-from jesper._callers import find_aborting_exception, find_finalized_wrapper, has_program_finalizer
+from jesper._callers import find_aborting_exception
 from jesper._decompressors import list_decompressor_calls
-from jesper._finalizers import DropCause, find_drop_cause, record_program_failure, release_aborted_frames
-from jesper._native import CHUNK_BYTES, DeallocationHook, Reader, ReadInfo, Saved, Writer
+from jesper._finalizers import count_running_finalizers
+from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer, get_fork_depth
 from jesper._types import BytesLike, Readable
-from jesper.errors import JesperError
+from jesper.errors import InvalidArgumentError, JesperError
 
 MAX_READ_AHEAD_BYTES = 32 * CHUNK_BYTES
 
@@ -32,35 +31,21 @@ _read_buffered_line = io.BufferedReader.readline
 _writers: "weakref.WeakSet[ObjectWriter]" = weakref.WeakSet()
 
 
-def release_unclosed_files(_: BaseException | None) -> None:
-    record_program_failure()
-    release_log_streams()
-    if not all(writer.closed for writer in list(_writers)):
-        release_aborted_frames()
-        pin_gzip_files()
+class _ExitReporter:
+    """Python does not finalize every object at exit, such as the stream of a log handler."""
+
+    def __del__(self) -> None:
+        for writer in list(_writers):
+            writer._abandon_contents()
 
 
-def pin_gzip_files() -> None:
-    """Since Python 3.12, a `GzipFile` writes through a weak reference to itself, which the last collection clears."""
-    for writer in list(_writers):
-        compressor = getattr(writer.compressor and writer.compressor(), "_compressor", None)
-        stream: Any = getattr(getattr(compressor, "_buffer", None), "raw", None)
-        if not writer.closed and isinstance(getattr(stream, "gzip_file", None), weakref.ref):
-            stream.gzip_file = itertools.repeat(compressor).__next__
+@functools.cache
+def _register_exit_reporter(fork_depth: int) -> None:
+    """`atexit` releases the reporter after its last handler, which can still close a file.
 
-
-def release_log_streams() -> None:
-    """Python collects `logging` too late to save a text file or to warn. Later messages go to standard error."""
-    for reference in list(getattr(logging, "_handlerList", ())):
-        handler = reference()
-        if isinstance(handler, logging.StreamHandler):
-            buffer = getattr(vars(handler).get("stream"), "buffer", None)
-            if isinstance(buffer, ObjectWriter) or isinstance(getattr(buffer, "_writer", None), ObjectWriter):
-                handler.stream = sys.stderr
-
-
-# `atexit` releases this argument after its last handler, which can still log.
-atexit.register(id, DeallocationHook.from_callback(release_unclosed_files))
+    A child of `multiprocessing` drops the handlers of its parent, so each `fork_depth` has its own reporter.
+    """
+    atexit.register(id, _ExitReporter())
 
 
 class ObjectReader(io.BufferedReader):
@@ -148,8 +133,9 @@ class ObjectReader(io.BufferedReader):
 class ObjectWriter(io.BufferedIOBase):
     """A binary file whose contents become one version when it is closed. `saved` is then that version.
 
-    It saves nothing if a write fails, if its own or a wrapper's `with` block raises, or if it is never closed.
-    The program's own call of `close` saves it, also in an `except` or `finally` block.
+    Only the program's `close`, also in an `except` or `finally` block, or the normal end of a `with` block saves it.
+    It saves nothing if a write fails, or if its own or a wrapper's `with` block raises. If it is dropped, or closed
+    only by a finalizer, it saves nothing and names its address on standard error.
     After a failed `write` or `close`, every `close` raises that error again. The `close` of a discarded file raises
     too. Threads can share it.
     """
@@ -158,20 +144,22 @@ class ObjectWriter(io.BufferedIOBase):
 
     def __init__(self, writer: Writer) -> None:
         self.saved: Saved | None = None
-        self._writer: Writer | None = writer
+        self.address = writer.address
         self.compressor: weakref.ref[io.IOBase] | None = None
+        self._writer: Writer | None = writer
         self._failure: BaseException | None = None
         self._lock = threading.RLock()
         self._buffer = bytearray()
         self._position = 0
-        self._is_in_with_block = False
-        self._is_wrapper_finalizing = False
+        self._fork_depth = get_fork_depth()
+        # A finalizer can save a file that it has opened itself.
+        self._initial_finalizer_count = count_running_finalizers()
+        self._finalizing_thread_ids: set[int] = set()
         self._is_abandoned = False
         self._is_discarded = False
-        # An exception has ended a `with` block or dropped a wrapper, so the contents may be incomplete.
         self._is_aborted = False
-        self._commits_at_exit = False
         _writers.add(self)
+        _register_exit_reporter(self._fork_depth)
 
     def writable(self) -> bool:
         return True
@@ -182,11 +170,10 @@ class ObjectWriter(io.BufferedIOBase):
     def write(self, data: BytesLike, /) -> int:
         with self._lock:
             if (writer := self._writer) is None:
-                raise ValueError("write to closed file")
-            # A member of an archive writes its trailer when its `with` block raises, and leaves this file open.
-            self._is_aborted |= find_aborting_exception() is not None
+                raise ValueError(f"write to closed file {self.address!r}")
             view = memoryview(data)
             try:
+                self._require_own_process()
                 self._write_data(writer, data, view)
             except BaseException as error:
                 self._record_failure(error)
@@ -197,29 +184,15 @@ class ObjectWriter(io.BufferedIOBase):
     def close(self) -> None:
         """Returns once the value is saved."""
         with self._lock:
-            if self._is_wrapper_finalizing:
-                self._is_wrapper_finalizing = False
-            elif self._failure is None and (error := find_aborting_exception()) is not None:
-                self._abort_upload(error)
-            elif (wrapper := find_finalized_wrapper()) is not None:
-                self._attach_deallocation_hook(wrapper)
-            elif find_drop_cause() is not DropCause.PROGRAM and not has_program_finalizer():
-                # The caller is a native destructor, such as that of a pyarrow stream.
-                self._is_abandoned = not self._is_in_with_block
-                self._save_abandoned_file(None)
-            else:
-                self._save_contents()
-                self._require_not_discarded()
+            # The file stays open after a finalizer's call, because the program can still hold it.
+            if not self._is_closed_by_finalizer():
+                self._close_explicitly()
 
     def discard(self) -> None:
         """Closes the file without saving it."""
         self._is_discarded |= self._writer is not None
         self._writer = None
         super().close()
-
-    def __enter__(self) -> Self:
-        self._is_in_with_block = True
-        return super().__enter__()
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
@@ -232,43 +205,36 @@ class ObjectWriter(io.BufferedIOBase):
             self._abort_upload(error)
 
     def __del__(self) -> None:
-        # In a reference cycle, this precedes the deallocation of the wrapper.
-        self._save_abandoned_file(None)
-        self._discard_unclosed_file()
-
-    def _discard_unclosed_file(self) -> None:
-        is_unsaved = self._writer is not None
-        self.discard()
-        if is_unsaved:
-            warnings.warn("a jesper file was never closed, so it is not saved", RuntimeWarning, stacklevel=3)
+        self._abandon_contents()
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of an unclosed `io` wrapper calls this before `close`."""
-        self._is_wrapper_finalizing = True
-        self._attach_deallocation_hook(wrapper)
+        self._finalizing_thread_ids.add(threading.get_ident())
 
-    def _attach_deallocation_hook(self, wrapper: object) -> None:
-        name = f"_jesper_deallocation_hook_{id(self)}"
-        if not self._is_in_with_block and self._writer is not None and name not in vars(wrapper):
+    def _is_closed_by_finalizer(self) -> bool:
+        if (thread_id := threading.get_ident()) in self._finalizing_thread_ids:
+            self._finalizing_thread_ids.remove(thread_id)
+            return True
+        return self._is_abandoned or count_running_finalizers() > self._initial_finalizer_count
+
+    def _close_explicitly(self) -> None:
+        if self._failure is None and (error := find_aborting_exception()) is not None:
+            self._abort_upload(error)
+        else:
+            self._save_contents()
+            self._require_not_discarded()
+
+    def _abandon_contents(self) -> None:
+        """The file stays open, so that the finalizers of its wrappers can write their trailers without an error."""
+        if self._writer is not None and not self._is_abandoned and self._fork_depth == get_fork_depth():
             self._is_abandoned = True
-            vars(wrapper)[name] = DeallocationHook.from_callback(self._save_abandoned_file)
+            report_unsaved_file(self.address, "the program never closed it; use `with` or call `close`")
 
-    def _save_abandoned_file(self, propagating_error: BaseException | None) -> None:
-        """Programs such as `json.dump(value, open(...))` leave `close` to the finalizer of the text wrapper."""
-        if not self._is_abandoned:
-            return
-        self._is_abandoned = False
-        try:
-            cause = find_drop_cause() if propagating_error is None and not self._is_aborted else DropCause.FAILURE
-            if cause is DropCause.FAILURE:
-                # The program may still hold this file. As for any binary file, only its `close` saves it.
-                self._is_aborted = True
-            else:
-                self._commits_at_exit = cause is DropCause.EXIT
-                self._save_contents()
-        except BaseException as error:  # noqa: BLE001  # The finalizer would ignore it.
-            self.discard()
-            warnings.warn(f"a jesper file that was never closed is not saved: {error!r}", RuntimeWarning, stacklevel=3)
+    def _require_own_process(self) -> None:
+        if self._fork_depth != get_fork_depth():
+            # The finalizer of a text wrapper ignores the exception.
+            report_unsaved_file(self.address, "a forked process cannot write its parent's file", " by this process")
+            raise InvalidArgumentError(f"{self.address!r} belongs to a parent process; open it again after a fork")
 
     def _save_contents(self) -> None:
         with self._lock:
@@ -279,6 +245,7 @@ class ObjectWriter(io.BufferedIOBase):
                 self._writer = None
                 super().close()
                 if writer is not None:
+                    self._require_own_process()
                     self._send_buffer(writer)
                     self._finish_upload(writer)
             except BaseException as error:
@@ -287,14 +254,20 @@ class ObjectWriter(io.BufferedIOBase):
 
     def _require_not_discarded(self) -> None:
         if self._is_discarded:
-            raise JesperError("the file is not saved, because `discard` or an earlier exception has discarded it")
+            raise JesperError(f"{self.address!r} is not saved, because it was discarded before this `close`")
 
     def _abort_upload(self, error: BaseException | None) -> None:
-        if self._writer is not None:
-            self._is_aborted = True
-            self._discard_with_wrappers()
-            if error is not None:
-                report_unsaved_file(error)
+        if self._writer is None:
+            return
+        self._is_aborted = True
+        self._discard_with_wrappers()
+        reason = f"{type(error).__name__} was raised while it was open for writing"
+        if error is None or isinstance(error, SystemExit | GeneratorExit):
+            # Python prints no traceback for these.
+            if self._fork_depth == get_fork_depth():
+                report_unsaved_file(self.address, reason)
+        else:
+            error.add_note(f"{self.address!r} is not saved, because {reason}")
 
     def _record_failure(self, error: BaseException) -> None:
         self._failure = error
@@ -322,10 +295,7 @@ class ObjectWriter(io.BufferedIOBase):
 
     def _finish_upload(self, writer: Writer) -> None:
         try:
-            if self._commits_at_exit:
-                writer.prepare_deferred_commit().wait().defer_until_exit()
-            else:
-                self.saved = writer.commit().wait()
+            self.saved = writer.commit().wait()
         except BaseException as error:
             # An fsspec transaction calls this after `close`.
             self._record_failure(error)
@@ -395,13 +365,9 @@ def list_text_wrappers(file: io.IOBase) -> list[io.TextIOWrapper]:
     return [layer for layer in layers if issubclass(type(layer), io.TextIOWrapper)]
 
 
-def report_unsaved_file(error: BaseException) -> None:
-    message = f"a jesper file is not saved, because {type(error).__name__} was raised while it was open for writing"
-    if isinstance(error, SystemExit | GeneratorExit):
-        # Python prints no traceback for these.
-        warnings.warn(message, RuntimeWarning, stacklevel=3)
-    else:
-        error.add_note(message)
+def report_unsaved_file(address: str, reason: str, scope: str = "") -> None:
+    """A warning could be filtered out, and would be shown only once for each address."""
+    print(f"jesper: {address!r} is not saved{scope}, because {reason}", file=sys.stderr, flush=True)
 
 
 def iterate_pieces(source: Readable | Iterable[BytesLike]) -> Iterator[BytesLike]:

@@ -14,7 +14,6 @@ use jesper_types::{KeyRange, LabId};
 
 use crate::arguments::{Slice, create_exclusion_error, define_arguments};
 use crate::batch::{Limiter, StartOrder};
-use crate::deferred_commits::record_write;
 use crate::error::{ErrorClass, Failure, Result};
 use crate::origins::OriginCache;
 use crate::results::{Extended, ObjectInfo, ObjectOutput, Pieces, Saved};
@@ -90,7 +89,6 @@ impl Connection {
         saved: SavedWrite,
         receipt_path: Option<PathBuf>,
     ) -> Result<Extended<Saved>> {
-        record_write(self.client.lab(), &saved.header.key);
         if let Some(path) = receipt_path {
             let result = self.write_proof(path, self.client.records().export_write(&saved)).await;
             result.map_err(|Failure { class, message }| {

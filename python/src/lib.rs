@@ -6,13 +6,11 @@
 mod arguments;
 mod batch;
 mod connection;
-mod deallocation;
-mod deferred_commits;
 mod error;
 mod listing;
+mod native_stack;
 mod operation;
 mod origins;
-mod process_exit;
 mod restore;
 mod results;
 mod runtime;
@@ -32,9 +30,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
-        deallocation::{
-            DeallocationHook, is_collecting_cycles, is_deallocating, is_deallocation_postponed,
-            record_collection_phase,
+        native_stack::{
+            is_collecting_cycles, list_destructors, list_stack_functions, record_collection_phase,
         },
         operation::{Completion, CompletionQueue, Operation, Task},
         results::{Object, ObjectInfo, ReadInfo, Saved},

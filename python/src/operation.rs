@@ -16,7 +16,6 @@ use pyo3::{IntoPyObjectExt, intern};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{ErrorClass, Failure, Result};
-use crate::process_exit::register_exit_handler;
 use crate::runtime::{ProcessLocal, lock_mutex, spawn_task};
 
 /// The longest delay of a signal handler, such as that of Ctrl-C.
@@ -80,37 +79,6 @@ impl Operation {
 
 #[pymethods]
 impl Operation {
-    /// Runs a file's commit when the process exits, if its status is 0. Without `on_exit`, it runs it now.
-    fn defer_until_exit(&self, py: Python) -> PyResult<()> {
-        let (trigger, (sender, receiver)) =
-            (Arc::new(tokio::sync::Notify::new()), mpsc::channel::<Option<String>>());
-        let handler_trigger = trigger.clone();
-        let is_registered = register_exit_handler(move |status| {
-            let failure = if status == 0 {
-                handler_trigger.notify_one();
-                receiver.recv().unwrap_or_else(|error| Some(error.to_string()))
-            } else {
-                Some(format!("the exit status is {status}"))
-            };
-            if let Some(failure) = failure {
-                _ = writeln!(
-                    std::io::stderr(),
-                    "a jesper file that was never closed is not saved: {failure}"
-                );
-            }
-        });
-        if !is_registered {
-            return self.wait(py).map(drop);
-        }
-        let future = self.take_future()?;
-        let task = spawn_task(py, async move {
-            trigger.notified().await;
-            _ = sender.send(future.await.err().map(|failure| failure.message));
-        })?;
-        drop(task.detach());
-        Ok(())
-    }
-
     /// Runs the call without the GIL. An exception from a signal handler cancels it.
     fn wait(&self, py: Python) -> PyResult<Py<PyAny>> {
         let (sender, mut receiver) = mpsc::sync_channel(1);

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use jesper_client::{Address, ExportSummary, Object, PutOptions, Snapshot, StagedValue};
 use jesper_local_files::output_file::OutputFile;
-use jesper_types::wire::Condition;
 use pyo3::prelude::*;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OnceCell, mpsc};
@@ -17,8 +16,7 @@ use tokio_util::io::StreamReader;
 
 use crate::arguments::Value;
 use crate::connection::Connection;
-use crate::deferred_commits::WriteObserver;
-use crate::error::{ErrorClass, Failure, Result};
+use crate::error::{Failure, Result};
 use crate::operation::Operation;
 use crate::results::{Extended, ObjectInfo, Pieces, ReadInfo};
 use crate::runtime::{ProcessLocal, lock_mutex, spawn_task};
@@ -129,57 +127,28 @@ impl Writer {
 
 #[pymethods]
 impl Writer {
+    #[getter]
+    fn get_address(&self) -> Result<String> {
+        Ok(self.0.get()?.address.to_string())
+    }
+
     fn write(&self, piece: Value) -> Result<Operation> {
         let upload = self.0.get()?.clone();
         Ok(Operation::new(async move { upload.send_piece(Some(piece.0)).await }))
     }
 
     fn commit(&self) -> Result<Operation> {
-        let upload = self.0.get()?;
-        upload.clone().create_commit(upload.options.clone(), None)
-    }
-
-    /// Reads the key's version, and returns a commit that fails if the key has changed since.
-    fn prepare_deferred_commit(&self) -> Result<Operation> {
         let upload = self.0.get()?.clone();
+        let task = lock_mutex(&upload.task).take().ok_or_else(create_committed_error)?;
         Ok(Operation::new(async move {
-            let mut options = upload.options.clone();
-            if matches!(options.condition, Condition::Always) {
-                let version = match upload.connection.get_info(upload.address.clone(), None).await {
-                    Ok(info) => info.version,
-                    Err(Failure { class: ErrorClass::NotFound { version, .. }, .. }) => version,
-                    // A user without the read permission cannot learn the version.
-                    Err(Failure { class: ErrorClass::PermissionDenied, .. }) => {
-                        let (owner, key) = (upload.connection.client.lab(), upload.address.key.clone());
-                        return upload.create_commit(options, Some(WriteObserver::new(owner, key)));
-                    }
-                    Err(failure) => return Err(failure),
-                };
-                options.condition = Condition::Version(version);
-            }
-            upload.create_commit(options, None)
+            upload.send_piece(None).await?;
+            let saved = task.await??.commit(upload.options.clone()).await?;
+            upload.connection.finish_write(saved.into_inner(), upload.receipt_path.clone()).await
         }))
     }
 }
 
 impl Upload {
-    fn create_commit(
-        self: Arc<Self>,
-        options: PutOptions,
-        observer: Option<WriteObserver>,
-    ) -> Result<Operation> {
-        let task = lock_mutex(&self.task).take().ok_or_else(create_committed_error)?;
-        Ok(Operation::new(async move {
-            if observer.is_some_and(|observer| observer.has_observed_write()) {
-                let message = format!("this process has written {} since it dropped the file", self.address);
-                return Err(Failure::new(ErrorClass::Conflict { version: None }, message));
-            }
-            self.send_piece(None).await?;
-            let saved = task.await??.commit(options).await?;
-            self.connection.finish_write(saved.into_inner(), self.receipt_path.clone()).await
-        }))
-    }
-
     async fn send_piece(&self, piece: Option<Bytes>) -> Result<()> {
         let result = self.pieces.send(piece).await;
         result.map_err(|_| self.failure.get().cloned().unwrap_or_else(create_committed_error))

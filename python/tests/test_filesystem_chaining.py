@@ -84,7 +84,7 @@ def test_a_failed_write_changes_neither_the_value_nor_its_cached_copy(cache, cli
     with pytest.raises(KeyError), fsspec.open_files([f"{type(cache).protocol}::jesper://{path}"], "wb") as files:
         files[0].write(b"partial")
         raise KeyError
-    with pytest.warns(RuntimeWarning, match="not saved"), contextlib.suppress(TypeError):
+    with contextlib.suppress(TypeError):
         json.dump([1, object()], cache.open(path, "w"))
     assert client.get(path).value == cache.cat(path) == b"old"
 
@@ -232,14 +232,14 @@ def test_a_cache_transaction_is_a_part_of_an_enclosing_one(cache, client, root):
     assert cache.fs.cat(f"{root}/*") == {f"{root}/a": b"1", f"{root}/b": b"2"}
 
 
-def test_a_cache_transaction_saves_compressed_and_unclosed_files(cache, client, root):
+def test_a_cache_transaction_saves_only_closed_files(cache, client, root):
     with cache.transaction:
         write_file(cache, f"{root}/a", b"rows", compression="gzip")
         assert not cache.exists(f"{root}/b")
         file = cache.open(f"{root}/b", "w")
         file.write("buffered")
     assert gzip.decompress(client.get(f"{root}/a").value) == b"rows"
-    assert client.get(f"{root}/b").value == b"buffered"
+    assert not cache.exists(f"{root}/b")
 
 
 def test_an_exclusive_write_behind_a_cache_replaces_no_file(cache, client, root):
@@ -271,7 +271,7 @@ cache, path = open_cache(), sys.argv[1]
 """
     client.put(f"{root}/a", b"old")
     command = [sys.executable, "-c", program, f"{root}/a", tmp_path]
-    assert "not saved" not in subprocess.run(command, check=True, capture_output=True, text=True).stderr
+    subprocess.run(command, check=True)
     assert client.get(f"{root}/a").value == b"new"
 
 

@@ -3,10 +3,7 @@
 import asyncio
 import contextlib
 import io
-import json
 import multiprocessing
-import subprocess
-import sys
 
 import fsspec
 import numpy
@@ -87,24 +84,6 @@ def test_a_failed_pandas_write_is_not_saved(client, root, name):
     assert read_values(client, root) == {}
 
 
-@pytest.mark.parametrize("compression", [None, "gzip"])
-def test_a_dropped_text_file_is_saved(filesystem, client, root, compression):
-    json.dump([1], filesystem.open(f"{root}/a", "w", compression=compression))
-    assert filesystem.read_text(f"{root}/a", compression=compression) == "[1]"
-    file = filesystem.open(f"{root}/b", "x", compression=compression)
-    client.put(f"{root}/b", b"")
-    with pytest.warns(RuntimeWarning, match="FileExistsError"):
-        del file
-
-
-@pytest.mark.parametrize(("value", "expected"), [("1", {"a": b"[1]"}), ("object()", {})])
-def test_an_open_text_file_is_saved_only_at_a_normal_exit(client, root, value, expected):
-    program = f"import fsspec, json; f = fsspec.filesystem('jesper').open('{root}/a', 'w'); json.dump([{value}], f)"
-    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=False)
-    assert ("not saved" in result.stderr) == (not expected)
-    assert read_values(client, root) == expected
-
-
 def test_a_transaction_skips_an_aborted_file(filesystem, client, root):
     with filesystem.transaction:
         for name in "abc":
@@ -114,15 +93,21 @@ def test_a_transaction_skips_an_aborted_file(filesystem, client, root):
 
 
 @pytest.mark.parametrize("compression", [None, "gzip"])
-def test_a_transaction_saves_all_of_an_open_text_file(filesystem, root, compression):
+def test_a_transaction_saves_no_open_file(filesystem, client, root, capsys, compression):
     with filesystem.transaction:
-        files = [
-            filesystem.open(f"{root}/a", "w", compression=compression),
-            fsspec.open(f"jesper://{root}/b", "w", compression=compression, timeout=60).open(),
-        ]
-        for file in files:
+        files = {
+            "a": filesystem.open(f"{root}/a", "w", compression=compression),
+            "b": fsspec.open(f"jesper://{root}/b", "w", compression=compression, timeout=60).open(),
+        }
+        for file in files.values():
             file.write("text")
-    assert [filesystem.read_text(f"{root}/{name}", compression=compression) for name in "ab"] == ["text"] * 2
+        filesystem.write_text(f"{root}/closed", "text")
+    stderr = capsys.readouterr().err
+    for name, file in files.items():
+        assert f"'{root}/{name}' is not saved" in stderr
+        with pytest.raises(jesper.JesperError, match="not saved"):
+            file.close()
+    assert read_values(client, root) == {"closed": b"text"}
 
 
 def test_a_failed_commit_ends_the_transaction(filesystem, client, root):

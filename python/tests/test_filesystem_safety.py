@@ -237,12 +237,13 @@ def test_a_finished_with_block_saves_its_file_during_another_exception(filesyste
     assert filesystem.read_text(f"{root}/a", compression=compression) == "report"
 
 
-def test_an_exit_reports_its_unsaved_file(client, root):
+def test_an_exit_reports_its_unsaved_file(client, root, capsys):
     def write_and_exit():
         with fsspec.open(f"jesper://{root}/a", "w", timeout=60) as file:
             file.write("partial")
             raise SystemExit
 
-    with pytest.warns(RuntimeWarning, match="SystemExit"), pytest.raises(SystemExit):
+    with pytest.raises(SystemExit):
         write_and_exit()
+    assert f"'{root}/a' is not saved, because SystemExit" in capsys.readouterr().err
     assert read_values(client, root) == {}

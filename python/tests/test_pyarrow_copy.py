@@ -38,7 +38,6 @@ def test_copy_files_raises_the_error_of_close(client, root, tmp_path, imports, s
     assert client.get(f"{root}/{key}").value == b"new"
 
 
-@pytest.mark.filterwarnings("ignore:a jesper file was never closed")
 @pytest.mark.parametrize("use_threads", [False, True])
 @pytest.mark.parametrize(("source", "destination"), [("data", "copy"), ("data/a", "copy/a")])
 def test_a_failed_read_of_the_source_saves_no_part(client, root, tmp_path, source, destination, use_threads):

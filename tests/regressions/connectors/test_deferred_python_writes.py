@@ -1,17 +1,15 @@
-"""Python programs whose write of "new" is deferred to their exit or to the end of a transaction."""
+"""Python programs whose write of "new" must survive an unclosed file, or the end of a transaction."""
 
 import os
 import subprocess
 import sys
-
-import pytest
 
 from regressions.harness.pool import Pool
 
 ADDRESS = "lab-00:raw/a"
 
 
-def check_program(program, is_control, permissions="read,write"):
+def check_program(program, is_control, permissions="read,write", expected="new"):
     with Pool(timeout="60s") as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
@@ -19,8 +17,11 @@ def check_program(program, is_control, permissions="read,write"):
         pool.run_checked("user", "add", "alice", "--allow", permissions, "--lab-dir", pool.get_lab_directory())
         environment = os.environ | {"JESPER_CONFIG": str(pool.get_config(user="alice"))}
         source = f"import contextlib, fsspec, jesper\nPATH, IS_CONTROL = {ADDRESS!r}, {is_control}\n{program}"
-        subprocess.run([sys.executable, "-c", source], check=True, timeout=120, cwd=pool.root, env=environment)
-        assert (answer := pool.get_value(ADDRESS, None, "60s")) == (0, "new"), answer
+        options = {"timeout": 120, "cwd": pool.root, "env": environment, "stderr": subprocess.PIPE, "text": True}
+        result = subprocess.run([sys.executable, "-c", source], check=False, **options)
+        assert result.returncode == 0, result.stderr
+        assert (answer := pool.get_value(ADDRESS, None, "60s")) == (0, expected), answer
+        return result.stderr
 
 
 def test_cached_global_file_lost_at_exit(is_control):
@@ -33,12 +34,15 @@ write_row("new")
 if IS_CONTROL:
     file.close()
 """
-    check_program(program, is_control)
+    stderr = check_program(program, is_control, expected="new" if is_control else "old")
+    assert (f"{ADDRESS!r} is not saved" in stderr) != is_control, stderr
 
 
 def test_write_only_user_loses_file_at_exit(is_control):
-    program = 'file = fsspec.filesystem("jesper").open(PATH, "w")\nfile.write("new")'
-    check_program(program, is_control, "read,write" if is_control else "write")
+    """The loss is reported. The control closes the file."""
+    program = 'file = fsspec.filesystem("jesper").open(PATH, "w")\nfile.write("new")\nif IS_CONTROL: file.close()'
+    stderr = check_program(program, is_control, "write", expected="new" if is_control else "old")
+    assert (f"{ADDRESS!r} is not saved" in stderr) != is_control, stderr
 
 
 def check_later_write(later_write, is_control):
@@ -55,7 +59,8 @@ def main():
 {later_write}
 main()
 """
-    check_program(program, is_control, "read,write" if is_control else "write")
+    stderr = check_program(program, is_control, "read,write" if is_control else "write")
+    assert stderr.count(f"{ADDRESS!r} is not saved") == 1, stderr
 
 
 def test_write_only_exit_replaces_later_put(is_control):
@@ -63,10 +68,9 @@ def test_write_only_exit_replaces_later_put(is_control):
 
 
 def test_write_only_exit_reverses_files(is_control):
-    check_later_write('second_file = write_text("new")', is_control)
+    check_later_write('atexit.register(write_text("new").close)', is_control)
 
 
-@pytest.mark.xfail(reason="a write-only user cannot learn a version, so the commit is unconditional", strict=False)
 def test_write_only_exit_replaces_external_put(is_control):
     later_write = """
 import os, subprocess

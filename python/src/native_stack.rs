@@ -1,0 +1,63 @@
+//! Shows which native code calls a file. A destructor in C or C++ has no Python frame.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+
+use pyo3::ffi;
+use pyo3::prelude::*;
+use pyo3::types::PyType;
+
+thread_local! {
+    static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For `gc.callbacks`. A callback in Python would run signal handlers, and the collector would drop their exceptions.
+#[pyfunction]
+pub fn record_collection_phase(phase: &str, _info: &Bound<PyAny>) {
+    IS_COLLECTING.set(phase == "start");
+}
+
+/// Returns whether the cycle collector is running on this thread.
+#[pyfunction]
+pub fn is_collecting_cycles() -> bool {
+    IS_COLLECTING.get()
+}
+
+// The unwinder that the standard library links. It needs no symbol table.
+unsafe extern "C" {
+    fn _Unwind_Backtrace(
+        callback: unsafe extern "C" fn(*mut c_void, *mut c_void) -> c_int,
+        argument: *mut c_void,
+    ) -> c_int;
+    fn _Unwind_GetRegionStart(context: *mut c_void) -> usize;
+}
+
+/// Returns the addresses of the functions on this thread's native stack.
+#[pyfunction]
+pub fn list_stack_functions() -> Vec<usize> {
+    unsafe extern "C" fn record_function(context: *mut c_void, functions: *mut c_void) -> c_int {
+        // SAFETY: the unwinder passes a valid context, and the vector below, which nothing else borrows.
+        unsafe { (*functions.cast::<Vec<usize>>()).push(_Unwind_GetRegionStart(context)) };
+        0
+    }
+    let mut functions = Vec::<usize>::new();
+    // SAFETY: `functions` outlives the call, and has the type that `record_function` expects.
+    unsafe { _Unwind_Backtrace(record_function, (&raw mut functions).cast()) };
+    functions
+}
+
+/// Returns the addresses of the `tp_dealloc` and `tp_finalize` functions of `classes`.
+#[pyfunction]
+pub fn list_destructors(classes: Vec<Bound<PyType>>) -> Vec<usize> {
+    let get_slots = |class: &Bound<PyType>| {
+        // SAFETY: `class` is a live type, and this thread holds the GIL.
+        [ffi::Py_tp_dealloc, ffi::Py_tp_finalize]
+            .map(|slot| unsafe { ffi::PyType_GetSlot(class.as_type_ptr(), slot) })
+    };
+    classes
+        .iter()
+        .flat_map(get_slots)
+        .filter(|function| !function.is_null())
+        .map(|function| function.addr())
+        .collect()
+}
