@@ -106,8 +106,14 @@ impl AttemptRunner {
             policy: AcceptancePolicy::Rerun { percent: 0 },
         };
         let job = spec.create_header(&store.get_namespace_key()?);
-        let lease =
-            Lease { lease_id: rand::random(), job, index: 0, definition: spec.definition, task_input: None };
+        let lease = Lease {
+            lease_id: rand::random(),
+            job,
+            index: 0,
+            definition: spec.definition,
+            task_input: None,
+            discard_files: false,
+        };
         let task = lease.get_task_id(store.client.lab());
         if let Some(receipt) = limit_save_wait(acceptor.find_recent_receipt(task)).await? {
             return Ok(AttemptOutcome { receipt, is_duplicate: true });

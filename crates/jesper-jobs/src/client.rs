@@ -144,6 +144,7 @@ impl JobClient {
             submitted_at: get_system_time(),
             outcome: None,
             is_deleted: false,
+            discard_files: request.discard_files,
         };
         // A summary without an outcome or a queue record means `cancelled`, so the queue record comes first. Its
         // second version restarts a scheduler that has read the previous summary.

@@ -66,6 +66,8 @@ pub struct Lease {
     pub definition: TaskDefinition,
     /// Mounted at `/task`.
     pub task_input: Option<PinnedFile>,
+    /// Whether the task succeeds although it leaves files in its working directory.
+    pub discard_files: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,7 +1,7 @@
 //! The durable state of a lab's jobs: encrypted records in its `_jobs` namespace, and its receipts.
 //! A scheduler can rebuild everything else from them.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{
@@ -58,6 +58,9 @@ pub(crate) struct JobSummary {
     pub outcome: Option<JobOutcome>,
     /// Only versions up to 0.2.0 set it. Later ones mark a deletion in the queue record.
     pub is_deleted: bool,
+    /// Like `options`, it is not part of the job id. Summaries of format versions 1 to 4 end before it.
+    #[borsh(deserialize_with = "read_final_flag")]
+    pub discard_files: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -105,6 +108,12 @@ pub(crate) struct QueueState {
 #[derive(Clone)]
 pub(crate) struct JobStore {
     pub client: Client,
+}
+
+fn read_final_flag(reader: &mut impl io::Read) -> io::Result<bool> {
+    let mut bytes = [0];
+    let length = reader.read(&mut bytes)?;
+    if length == 0 { Ok(false) } else { bool::try_from_slice(&bytes) }
 }
 
 impl Default for SchedulingOptions {

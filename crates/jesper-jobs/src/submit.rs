@@ -49,6 +49,8 @@ pub struct JobRequest {
     pub limits: TaskLimits,
     pub verification: Verification,
     pub options: SchedulingOptions,
+    /// Whether a native task succeeds although it leaves files in `/output`, which are then lost.
+    pub discard_files: bool,
     /// The user's consent that other labs' workers read the job's private inputs.
     pub reveal_private_inputs: bool,
 }
@@ -83,8 +85,9 @@ impl JobRequest {
             environment: None,
             variables: Vec::new(),
             limits: TaskLimits::default(),
-            verification: Verification::Rerun { percent: 5 },
+            verification: Verification::Rerun { percent: 100 },
             options: SchedulingOptions::default(),
+            discard_files: false,
             reveal_private_inputs: false,
         }
     }

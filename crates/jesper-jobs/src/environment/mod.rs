@@ -1,27 +1,31 @@
 //! Makes a local environment work at `/env` on another machine. A path that resolves only on the submitter's
 //! machine would make `PATH` and Python silently fall back to the worker's own programs and packages.
 
+mod interpreter;
+mod programs;
 mod python;
+mod task_paths;
+mod worker_check;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
+    collections::BTreeMap,
     io::{self, BufWriter, Read, Write},
-    path::{Component, Path, PathBuf},
+    path::{Path, PathBuf},
 };
 
 use tar::EntryType;
 use tempfile::NamedTempFile;
 
-use crate::{
-    JobError, Result,
-    archive::{get_relative_path, is_directory, measure_archive, pack_directory, visit_entries},
-    sandbox::is_system_path,
-};
+pub(crate) use worker_check::check_programs;
 
-const MOUNT_PATH: &str = "/env";
-/// With the system paths, these hold all files that exist when a task starts.
-const TASK_PATHS: [&str; 6] = [MOUNT_PATH, "/job", "/input", "/task", "/dev", "/proc"];
+use self::{
+    programs::{HeaderChanges, relocate_programs},
+    task_paths::{MOUNT_PATH, format_mounted_path, is_task_path, normalize_path},
+};
+use crate::{
+    archive::{get_relative_path, is_directory, measure_archive, pack_directory, visit_entries},
+    sandbox::{DEFAULT_PATH, is_system_path},
+};
 
 pub(crate) struct PreparedEnvironment {
     /// `None` if the source is an archive that needs no change.
@@ -53,7 +57,14 @@ pub(crate) fn prepare_environment(source: &Path) -> io::Result<PreparedEnvironme
         |archive: &Option<NamedTempFile>| archive.as_ref().map_or(source, |file| file.path()).to_owned();
     let (index, hard_links) = read_index(&get_path(&archive))?;
     let mut replacements = Index::new();
-    let variables = python::relocate_python(&index, &mut replacements)?;
+    let python_prefix = python::relocate_installation(&index, &mut replacements)?;
+    let prefix = python_prefix.or_else(|| find_sole_directory(&index)).unwrap_or(Path::new(""));
+    let mut variables =
+        Vec::from_iter(python_prefix.is_none().then(|| python::select_packages(&index)).flatten());
+    if prefix != Path::new("") {
+        variables
+            .push(("PATH".into(), format!("{}:{DEFAULT_PATH}", format_mounted_path(&prefix.join("bin")))));
+    }
     for (path, entry) in &index {
         if let Entry::Link(target) = entry
             && !replacements.contains_key(path)
@@ -62,49 +73,26 @@ pub(crate) fn prepare_environment(source: &Path) -> io::Result<PreparedEnvironme
         }
     }
     // A hard link to a replaced entry becomes a copy of the original, as it would be in a directory.
-    for (path, target) in hard_links {
-        if let Some(replacement) = replacements.get(&target) {
-            let copy = index
-                .get(&path)
-                .filter(|entry| !matches!(entry, Entry::Other))
-                .unwrap_or(replacement)
-                .clone();
-            replacements.entry(path).or_insert(copy);
+    for (path, target) in &hard_links {
+        if let Some(replacement) = replacements.get(target) {
+            let copy =
+                index.get(path).filter(|entry| !matches!(entry, Entry::Other)).unwrap_or(replacement).clone();
+            replacements.entry(path.clone()).or_insert(copy);
         }
     }
-    if !replacements.is_empty() {
-        archive = Some(rewrite_archive(&get_path(&archive), &replacements)?);
+    let header_changes =
+        relocate_programs(&get_path(&archive), prefix, (&index, &hard_links), &replacements)?;
+    if !replacements.is_empty() || !header_changes.is_empty() {
+        archive = Some(rewrite_archive(&get_path(&archive), &replacements, &header_changes)?);
     }
     Ok(PreparedEnvironment { unpacked_bytes: measure_archive(&get_path(&archive))?, archive, variables })
 }
 
-/// Runs on a worker. Checks that each link to a system program resolves, in the directories of the job's
-/// `PATH` that lie in the environment at `host_path`.
-pub(crate) fn check_linked_programs(host_path: &Path, variables: &[(String, String)]) -> Result<()> {
-    let host_path = host_path.canonicalize()?;
-    let search_path =
-        variables.iter().rfind(|(name, _)| name == "PATH").map_or("/env/bin", |(_, value)| value);
-    // A link or `..` could lead out of the environment, and would reveal which paths the host has.
-    let directories = std::env::split_paths(search_path)
-        .filter_map(|directory| Some(host_path.join(directory.strip_prefix(MOUNT_PATH).ok()?)))
-        .filter(|directory| directory.canonicalize().is_ok_and(|path| path == *directory && path.is_dir()));
-    for directory in BTreeSet::from_iter(directories) {
-        for entry in fs::read_dir(directory)? {
-            let entry = entry?;
-            if let Ok(target) = entry.path().read_link().map(|target| normalize_path(&target))
-                && target.is_absolute()
-                && !is_task_path(&target)
-                && !(is_system_path(&target) && target.canonicalize().is_ok_and(|path| is_system_path(&path)))
-            {
-                return Err(JobError::Unavailable(format!(
-                    "the environment's {} is a link to {}, which this node does not offer",
-                    entry.file_name().display(),
-                    target.display()
-                )));
-            }
-        }
-    }
-    Ok(())
+/// Returns the directory that holds all files, as in an archive of `tar c DIRECTORY`, if it has a `bin`.
+fn find_sole_directory(index: &Index) -> Option<&Path> {
+    let directory = Path::new(index.keys().next()?.iter().next()?);
+    let has_programs = index.keys().any(|path| path.starts_with(directory.join("bin")));
+    (has_programs && index.keys().all(|path| path.starts_with(directory))).then_some(directory)
 }
 
 /// A hard link has the entry of its target.
@@ -175,7 +163,11 @@ fn relocate_link(source: &Path, path: &Path, target: &Path) -> io::Result<Option
     )))
 }
 
-fn rewrite_archive(archive_path: &Path, replacements: &Index) -> io::Result<NamedTempFile> {
+fn rewrite_archive(
+    archive_path: &Path,
+    replacements: &Index,
+    header_changes: &HeaderChanges,
+) -> io::Result<NamedTempFile> {
     let rewritten = NamedTempFile::new()?;
     let mut builder = tar::Builder::new(BufWriter::new(rewritten.as_file()));
     visit_entries(archive_path, u64::MAX, |path, entry| {
@@ -188,10 +180,19 @@ fn rewrite_archive(archive_path: &Path, replacements: &Index) -> io::Result<Name
         if let Some(target) = entry.link_name()? {
             return builder.append_link(&mut create_header(entry.header().entry_type(), 0), path, target);
         }
-        let mut header = create_header(EntryType::Regular, entry.size());
+        let (mut size, mut start) = (entry.size(), Vec::new());
+        if let Some((old_lines, new_lines)) = header_changes.get(&path) {
+            entry.by_ref().take(old_lines.len() as u64).read_to_end(&mut start)?;
+            // An earlier entry of the same path can have other contents.
+            if start == *old_lines {
+                (size, start) =
+                    (size - start.len() as u64 + new_lines.len() as u64, new_lines.clone().into());
+            }
+        }
+        let mut header = create_header(EntryType::Regular, size);
         header.set_mode(entry.header().mode()?);
         header.set_mtime(entry.header().mtime()?);
-        builder.append_data(&mut header, path, entry)
+        builder.append_data(&mut header, path, start.as_slice().chain(entry))
     })?;
     for (path, entry) in replacements {
         match entry {
@@ -216,20 +217,4 @@ fn create_header(entry_type: EntryType, size: u64) -> tar::Header {
     header.set_size(size);
     header.set_mode(0o755);
     header
-}
-
-/// Resolves `..` components without following links.
-fn normalize_path(path: &Path) -> PathBuf {
-    let mut normalized = PathBuf::new();
-    for part in path.components() {
-        match part {
-            Component::ParentDir => _ = normalized.pop(),
-            _ => normalized.push(part),
-        }
-    }
-    normalized
-}
-
-fn is_task_path(path: &Path) -> bool {
-    TASK_PATHS.iter().any(|task_path| path.starts_with(task_path))
 }

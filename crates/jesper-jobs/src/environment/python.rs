@@ -1,15 +1,12 @@
 //! Python in an environment: a virtualenv, a whole installation such as conda's, or a `pip --target` directory.
 //! An archive often holds one of them in a subdirectory.
 
-use std::{
-    collections::BTreeSet,
-    ffi::OsStr,
-    io,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeSet, ffi::OsStr, io, path::Path};
 
-use super::{Entry, Index, MOUNT_PATH};
-use crate::sandbox::DEFAULT_PATH;
+use super::{
+    Entry, Index,
+    task_paths::{MOUNT_PATH, format_mounted_path},
+};
 
 const CONFIG_FILE_NAME: &str = "pyvenv.cfg";
 const SYSTEM_PROGRAM_DIRECTORY: &str = "/usr/bin";
@@ -21,26 +18,30 @@ pub(super) fn may_hold_local_path(path: &Path, size: u64) -> bool {
             || path.parent().is_some_and(|directory| directory.ends_with("bin")))
 }
 
-/// Adds the `replacements` that the environment's Python needs, and returns the variables that select it.
-pub(super) fn relocate_python(index: &Index, replacements: &mut Index) -> io::Result<Vec<(String, String)>> {
+/// Returns the directory of the environment's virtualenv or Python installation, and adds the `replacements` that it needs.
+pub(super) fn relocate_installation<'a>(
+    index: &'a Index,
+    replacements: &mut Index,
+) -> io::Result<Option<&'a Path>> {
     let prefixes = index.keys().filter_map(|path| match path.ends_with(CONFIG_FILE_NAME) {
         true => path.parent(),
         false => path.ancestors().nth(2).filter(|_| path.ends_with("bin/python3")),
     });
-    let Some(prefix) = select_directory(prefixes)? else {
-        let metadata_directories = index.keys().filter_map(|path| path.parent());
-        let targets = metadata_directories.filter(|path| path.extension() == Some(OsStr::new("dist-info")));
-        // With several such directories, the program must select one itself.
-        let target = select_directory(targets.filter_map(Path::parent)).unwrap_or_default();
-        let create_variable =
-            |path: &Path| ("PYTHONPATH".into(), format!("{MOUNT_PATH}:{}", format_mounted_path(path)));
-        return Ok(target.filter(|path| *path != Path::new("")).map(create_variable).into_iter().collect());
-    };
+    let Some(prefix) = select_directory(prefixes)? else { return Ok(None) };
     if let Some(Entry::Text(config)) = index.get(&prefix.join(CONFIG_FILE_NAME)) {
         relocate_virtualenv(index, prefix, config, replacements)?;
     }
-    let search_path = format!("{}:{DEFAULT_PATH}", format_mounted_path(&prefix.join("bin")));
-    Ok(Vec::from_iter((prefix != Path::new("")).then(|| ("PATH".into(), search_path))))
+    Ok(Some(prefix))
+}
+
+/// Returns the variable that selects a `pip --target` directory below the environment's root.
+pub(super) fn select_packages(index: &Index) -> Option<(String, String)> {
+    let metadata_directories = index.keys().filter_map(|path| path.parent());
+    let targets = metadata_directories.filter(|path| path.extension() == Some(OsStr::new("dist-info")));
+    // With several such directories, the program must select one itself.
+    let target = select_directory(targets.filter_map(Path::parent)).ok()??;
+    (target != Path::new(""))
+        .then(|| ("PYTHONPATH".into(), format!("{MOUNT_PATH}:{}", format_mounted_path(target))))
 }
 
 /// Returns the root if it is among `directories`, or else the only one of them directly below it.
@@ -125,12 +126,8 @@ fn strip_python_shebang(script: &str) -> Option<&str> {
     is_interpreter(Path::new(interpreter.trim())).then_some(body)
 }
 
-fn is_interpreter(path: &Path) -> bool {
+pub(super) fn is_interpreter(path: &Path) -> bool {
     let name = path.file_name().and_then(OsStr::to_str).unwrap_or_default();
     let version = name.strip_prefix("python").or(name.strip_prefix("pypy"));
     version.is_some_and(|version| version.chars().all(|character| matches!(character, '0'..='9' | '.' | 't')))
-}
-
-fn format_mounted_path(path: &Path) -> String {
-    PathBuf::from(MOUNT_PATH).join(path).display().to_string()
 }

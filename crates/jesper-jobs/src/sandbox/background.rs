@@ -124,7 +124,7 @@ fn find_pipe(path: &Path) -> Option<PipeId> {
 }
 
 /// Returns the descendants of `root_pid` at `depth` that main threads have started or adopted.
-fn list_processes(root_pid: u32, depth: usize) -> Vec<u32> {
+pub(super) fn list_processes(root_pid: u32, depth: usize) -> Vec<u32> {
     (0..depth).fold(vec![root_pid], |parents, _| {
         parents.iter().flat_map(|pid| list_children(Path::new(&format!("/proc/{pid}/task/{pid}")))).collect()
     })

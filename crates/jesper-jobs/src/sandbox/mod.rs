@@ -9,6 +9,7 @@ mod listing;
 mod module_cache;
 mod native;
 mod process_tree;
+mod result_files;
 mod seccomp;
 mod stacks;
 mod tracer;
@@ -55,6 +56,8 @@ pub struct Invocation {
     pub mounted_files: MountedFiles,
     pub stdin: Bytes,
     pub limits: TaskLimits,
+    /// Whether a native command succeeds although it leaves files in its working directory.
+    pub discard_files: bool,
 }
 
 #[derive(Debug)]
@@ -91,6 +94,11 @@ pub enum TaskError {
         `wait` for that process, kill it, or start it as `(COMMAND) >/dev/null 2>&1 &`"
     )]
     BackgroundOutput,
+    #[error(
+        "the program left the file {0:?} in its working directory /output, but only standard output is saved; \
+        print the results, keep temporary files in /tmp, or pass --discard-files"
+    )]
+    UnsavedFile(String),
 }
 
 impl TaskLimits {

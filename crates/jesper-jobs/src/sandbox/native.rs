@@ -1,5 +1,5 @@
 //! The bubblewrap sandbox for native commands. A task gets new user, network, process, IPC and
-//! mount namespaces, the host's system programs read-only, and an empty `/tmp`.
+//! mount namespaces, the host's system programs read-only, and an empty `/tmp` and `/output`.
 
 use std::{
     fs::File,
@@ -16,9 +16,11 @@ use super::{
     background::BackgroundMonitor,
     kernel_memory::{SocketLock, measure_kernel_memory},
     process_tree::measure_process_tree,
+    result_files::{WORKING_DIRECTORY, find_result_file},
     seccomp::{create_filter_file, create_tracing_filter_file},
     tracer::{TracedProcess, spawn_traced},
 };
+use crate::run_blocking;
 
 pub(super) const MAX_THREADS: usize = 128;
 /// Includes the shell that runs [`SUPERVISOR_SCRIPT`].
@@ -42,7 +44,7 @@ const SYSTEM_PATHS: [&str; 12] = [
     "/etc/alternatives",
     "/etc/ld.so.cache",
 ];
-pub(super) const WRITABLE_PATHS: [&str; 2] = ["/tmp", "/dev/shm"];
+pub(super) const WRITABLE_PATHS: [&str; 3] = [WORKING_DIRECTORY, "/tmp", "/dev/shm"];
 
 const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
     --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev \
@@ -137,11 +139,18 @@ impl NativeSandbox {
             stdin.write_all(&invocation.stdin).await.or(Ok(()))
         };
         let run = async {
-            let read_stdout =
-                async { copy_pipe(stdout, capture, Capture::append_output).await.map(|()| drop(exit_pipe)) };
-            tokio::try_join!(write_stdin, read_stdout, copy_pipe(stderr, capture, Capture::append_log))?;
+            let read_stdout = async {
+                copy_pipe(stdout, capture, Capture::append_output).await?;
+                // If the program has succeeded, the sandbox and its files exist until the exit pipe is closed.
+                let files_status =
+                    if invocation.discard_files { Ok(()) } else { require_no_files(pid).await };
+                drop(exit_pipe);
+                Ok(files_status)
+            };
+            let (_, files_status, _) =
+                tokio::try_join!(write_stdin, read_stdout, copy_pipe(stderr, capture, Capture::append_log))?;
             match exit_code.await.ok() {
-                Some(0) => Ok(()),
+                Some(0) => files_status,
                 status => Err(TaskError::Exit(status.unwrap_or(-1))),
             }
         };
@@ -183,7 +192,7 @@ impl NativeSandbox {
         for path in WRITABLE_PATHS {
             command.args(["--size", &memory_bytes, "--tmpfs", path]);
         }
-        command.args(["--remount-ro", "/dev", "--remount-ro", "/", "--chdir", "/tmp"]);
+        command.args(["--remount-ro", "/dev", "--remount-ro", "/", "--chdir", WORKING_DIRECTORY]);
         command.args(["--", "/bin/sh", "-c", SUPERVISOR_SCRIPT, "sh", "/usr/bin/prlimit", "--core=0"]);
         command.args([
             format!("--data={memory_bytes}"),
@@ -206,6 +215,14 @@ impl NativeSandbox {
 /// Returns whether native tasks see the host's own `path`.
 pub(crate) fn is_system_path(path: &Path) -> bool {
     SYSTEM_PATHS.iter().any(|system_path| path.starts_with(system_path))
+}
+
+async fn require_no_files(pid: u32) -> Result<(), TaskError> {
+    match run_blocking(move || find_result_file(pid)).await {
+        Ok(None) => Ok(()),
+        Ok(Some(path)) => Err(TaskError::UnsavedFile(path.display().to_string())),
+        Err(error) => Err(TaskError::Start(format!("cannot list {WORKING_DIRECTORY}: {error}"))),
+    }
 }
 
 async fn copy_pipe(

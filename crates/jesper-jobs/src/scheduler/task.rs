@@ -200,6 +200,7 @@ impl JobRun {
             index,
             definition: self.spec.definition.clone(),
             task_input,
+            discard_files: self.summary.discard_files,
         }
     }
 
@@ -388,6 +389,7 @@ impl JobRun {
             .program
             .files
             .extend(program.files.into_iter().filter(|file| !is_replaced(&file.path)));
+        lease.discard_files = true;
         let support = executor.check_support(&lease.definition).await;
         support.map_err(|error| {
             JobAbort(format!("the requester's own node cannot run the validator: {error}"))

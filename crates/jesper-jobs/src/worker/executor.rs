@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 use super::cache::{Content, MountCache};
 use crate::{
     JobError, Result, Runtime, TaskDefinition,
-    environment::check_linked_programs,
+    environment::check_programs,
     protocol::Lease,
     run_blocking,
     sandbox::{Execution, Invocation, NativeSandbox, OWN_EXECUTABLE, TaskError, WasiSandbox},
@@ -94,6 +94,7 @@ impl Executor {
             variables,
             stdin,
             limits: *limits,
+            discard_files: lease.discard_files,
             ..Invocation::default()
         };
         let mut contents = Vec::new();
@@ -108,7 +109,7 @@ impl Executor {
             let (host_path, mount) = self.cache.prepare_mount(content).await?;
             if matches!(content, Content::Archive(_)) && program.runtime == Runtime::Native {
                 let (host_path, variables) = (host_path.clone(), invocation.variables.clone());
-                run_blocking(move || check_linked_programs(&host_path, &variables)).await?;
+                run_blocking(move || check_programs(&host_path, &variables)).await?;
             }
             if program.runtime == Runtime::Native {
                 invocation.mounted_files.0.push(mount.load_index(host_path.clone()).await?);

@@ -11,6 +11,7 @@ async fn run_script(script: &str, customize: impl FnOnce(&mut Invocation)) -> Ex
     let mut invocation = Invocation {
         arguments: ["sh", "-c", script].map(String::from).into(),
         limits,
+        discard_files: true,
         ..Invocation::default()
     };
     customize(&mut invocation);
@@ -26,14 +27,14 @@ fn count_processes(marker: &str) -> usize {
 }
 
 #[tokio::test]
-async fn task_reads_only_its_mounts_and_writes_only_tmp() {
+async fn task_reads_only_its_mounts_and_writes_only_its_own_directories() {
     let directory = tempfile::tempdir().unwrap();
     let (input_directory, key_path) = (directory.path().join("input"), directory.path().join("node.key"));
     fs::create_dir(&input_directory).unwrap();
     fs::write(input_directory.join("a"), "input ").unwrap();
     fs::write(&key_path, "secret").unwrap();
     let script = format!(
-        "cat /input/a - /input/../node.key {}; for d in / /input /usr/lib /dev /tmp; do test -w $d && echo $d; done; \
+        "cat /input/a - /input/../node.key {}; for d in / /input /usr/lib /dev /tmp /output; do test -w $d && echo $d; done; \
          echo $GREETING$CARGO_MANIFEST_DIR",
         key_path.display()
     );
@@ -42,7 +43,26 @@ async fn task_reads_only_its_mounts_and_writes_only_tmp() {
         invocation.variables.push(("GREETING".into(), "hello".into()));
         invocation.stdin = "stdin ".into();
     });
-    assert_eq!(execution.await.output.unwrap(), "input stdin /tmp\nhello\n");
+    assert_eq!(execution.await.output.unwrap(), "input stdin /tmp\n/output\nhello\n");
+}
+
+#[tokio::test]
+async fn file_in_the_working_directory_fails_the_task_unless_it_is_discarded() {
+    let run_strictly = async |script: &str| run_script(script, |run| run.discard_files = false).await;
+    let deep_path = ["d"; 32].join("/");
+    for (script, path) in [
+        (": > .empty", ".empty"),
+        ("mkdir -p a/b c; echo 1 > a/b/result.csv", "a/b/result.csv"),
+        ("ln -s /etc link", "link"),
+        ("(sleep 0.2; echo 1 > late) &", "late"),
+        (&format!("mkdir -p {deep_path}/d"), &deep_path),
+    ] {
+        assert_eq!(run_strictly(script).await.output, Err(TaskError::UnsavedFile(path.into())));
+        assert_eq!(run_script(script, |_| {}).await.output.unwrap(), "");
+    }
+    let script = "pwd; mkdir logs; echo 1 > /tmp/a; echo 1 > b; rm b; mktemp > /dev/null";
+    assert_eq!(run_strictly(script).await.output.unwrap(), "/output\n");
+    assert_eq!(run_strictly("echo 1 > a; exit 3").await.output, Err(TaskError::Exit(3)));
 }
 
 #[tokio::test]

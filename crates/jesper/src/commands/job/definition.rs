@@ -71,12 +71,15 @@ pub struct JobDefinition {
     /// Failed tasks after which the job stops [default: 100]
     #[arg(long, value_name = "COUNT")]
     max_failures: Option<u64>,
-    /// Results to run again in another lab: all, none or a percentage [default: 5%]
+    /// Results to run again in another lab: all, none or a percentage [default: all]
     #[arg(long, value_name = "SHARE", value_parser = parse_percent)]
     verify: Option<u8>,
     /// Program that reads each output on stdin and accepts it with exit status 0, instead of reruns
     #[arg(long, value_name = "FILE", conflicts_with = "verify")]
     validator: Option<PathBuf>,
+    /// Accept a task that leaves files in its working directory /output, without saving them
+    #[arg(long)]
+    discard_files: bool,
     /// Consent that other labs' workers read this job's private inputs
     #[arg(long)]
     reveal_private_inputs: bool,
@@ -125,6 +128,7 @@ impl JobDefinition {
                 attempt_limit: self.attempts.unwrap_or(base.options.attempt_limit),
                 max_failures: self.max_failures.unwrap_or(base.options.max_failures),
             },
+            discard_files: self.discard_files || base.discard_files,
             reveal_private_inputs: self.reveal_private_inputs || base.reveal_private_inputs,
         }
     }
@@ -192,7 +196,9 @@ fn read_job_file(path: &Path) -> Result<JobDefinition> {
         match (flag.as_str(), value.as_bool()) {
             ("--program", _) => programs = texts,
             ("--arguments", _) => arguments = texts,
-            ("--reveal-private-inputs", Some(is_set)) => flags.extend(is_set.then_some(flag)),
+            ("--discard-files" | "--reveal-private-inputs", Some(is_set)) => {
+                flags.extend(is_set.then_some(flag))
+            }
             _ => flags.extend(texts.iter().map(|text| format!("{flag}={text}"))),
         }
     }

@@ -142,6 +142,7 @@ fn worker_declines_oversized_jobs_and_a_requester_that_never_countersigns() {
             index,
             definition,
             task_input: None,
+            discard_files: false,
         }));
         match pool.runtime.block_on(call_node::<LeaseReply>(&client, worker, &request)).unwrap().state {
             LeaseState::Succeeded { .. } => Ok(()),
@@ -180,8 +181,14 @@ fn run_lease(pool: &JobPool, client: &RecordClient, index: u32, lease_id: u64) -
     let job = JobHeader { array: TaskArray::from_last_index(99), secret: [0; 32] };
     let mut definition = TaskDefinition::from_module(Attempt::new_trivial("", worker.lab).module);
     definition.variables.push(("INPUT".into(), lease_id.to_string()));
-    let request =
-        ServiceRequest::StartLease(Box::new(Lease { lease_id, job, index, definition, task_input: None }));
+    let request = ServiceRequest::StartLease(Box::new(Lease {
+        lease_id,
+        job,
+        index,
+        definition,
+        task_input: None,
+        discard_files: false,
+    }));
     let call_worker = |request| {
         let mut state = LeaseState::Busy;
         wait_until("the worker is reachable and has a free slot", || {

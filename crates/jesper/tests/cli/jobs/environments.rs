@@ -61,6 +61,53 @@ fn symbolic_links_resolve_in_the_task_or_are_refused() {
 }
 
 #[test]
+fn scripts_that_name_the_original_prefix_run_in_place_of_the_workers_programs() {
+    let pool = JobPool::start(|_| {});
+    // `sort` is a conda entry point, `uniq` one for a long prefix, `tr` a link, and `tac` is large and not UTF-8.
+    run_shell(
+        &pool,
+        r##"mkdir -p conda/bin conda/libexec; cd conda; prefix=$PWD; cp -L /usr/bin/python3 bin/python3; cp /bin/sh bin/shell
+        printf '#!%s/bin/python3 -E\nimport sys; print("sort", sys.executable[:5], sys.flags.ignore_environment)' $prefix > bin/sort
+        printf "#!/bin/sh\n'''exec' \"%s/bin/python3\" \"\$0\" \"\$@\" #'''\nprint('uniq')" $prefix > bin/uniq
+        printf '#!%s/bin/shell\necho tr' $prefix > libexec/tr; ln -s ../libexec/tr bin/tr
+        (printf '#!%s/bin/shell\necho tac; exit\n\377' $prefix; seq 300000) > bin/tac; ln bin/tac bin/wc
+        chmod +x bin/* libexec/*; cd ..; tar czf conda.tar.gz conda
+        mv conda/bin/python3 conda/bin/sort conda/bin/uniq .; tar cf without-python.tar conda; mv python3 sort uniq conda/bin"##,
+    );
+    pool.write_file("all.sh", "sort; uniq; tr; tac; wc");
+    for environment in ["conda", "conda.tar.gz"] {
+        let actual = pool.run_job(&format!("all.sh --environment {environment}"));
+        assert_eq!(actual, "sort /env/ 1\nuniq\ntr\ntac\ntac\n", "{environment}");
+    }
+    assert_eq!(pool.run_job("--wrap tr --environment without-python.tar"), "tr\n");
+
+    pool.write_file("packages/bin/sort", "#!/home/user/.pyenv/shims/python3.11\nprint('sort')");
+    run_shell(&pool, "chmod +x packages/bin/sort");
+    assert_eq!(pool.run_job("--wrap sort --environment packages"), "sort\n");
+}
+
+#[test]
+fn program_without_its_interpreter_runs_no_task() {
+    let pool = JobPool::start(|_| {});
+    let mut executable = std::fs::read("/bin/true").unwrap();
+    let loader_offset = executable.windows(4).position(|bytes| bytes == b"/lib").unwrap();
+    executable[loader_offset..][..4].copy_from_slice(b"/nix");
+    for contents in [&b"#!/opt/perl/bin/perl\n"[..], b"#!/bin/sh\r\n", b"#!/env/bin/missing\n", &executable] {
+        pool.write_file("tools/bin/sort", contents);
+        run_shell(&pool, "chmod +x tools/bin/sort");
+        pool.run_line("job submit --wrap sort --environment tools")
+            .assert_failure(2, "bin/sort needs the interpreter");
+    }
+    pool.write_file("tools/bin/sort", "#!/usr/bin/missing-interpreter\n");
+    pool.run_line("job submit --wrap sort --environment tools").assert_success();
+    wait_until("the job names the missing interpreter", || {
+        pool.get_job_status("wrap")["waiting_reason"]
+            .to_string()
+            .contains("sort needs /usr/bin/missing-interpreter")
+    });
+}
+
+#[test]
 fn incomplete_archives_and_special_files_are_refused() {
     let pool = JobPool::start(|_| {});
     run_shell(

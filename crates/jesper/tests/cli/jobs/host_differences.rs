@@ -101,7 +101,7 @@ fn tar_output_is_sorted_and_equal_on_workers_with_different_umasks() {
     restart_nodes_after(&pool, &[1, 2], "umask 077");
     pool.write_file("pack.sh", "sleep 1; for name in b c a; do echo 1 > $name; done; tar cz . -C / input");
     let status = pool
-        .run_line("job submit pack.sh --input lab-00:raw/ -a 0-9 --verify all --wait --json")
+        .run_line("job submit pack.sh --input lab-00:raw/ -a 0-9 --discard-files --wait --json")
         .parse_json();
     assert!(status["excluded_labs"].is_null(), "{status}");
     let archive = pool.run_line("job results pack.sh --task 0").assert_success().stdout;
@@ -113,7 +113,7 @@ fn tar_output_is_sorted_and_equal_on_workers_with_different_umasks() {
 
     pool.write_file("result.tar.gz", archive);
     pool.write_file("unpack.sh", "tar xf /job/result.tar.gz && cat a input/0");
-    assert_eq!(pool.run_job("unpack.sh --file result.tar.gz"), "1\nx");
+    assert_eq!(pool.run_job("unpack.sh --file result.tar.gz --discard-files"), "1\nx");
 }
 
 #[test]

@@ -37,6 +37,34 @@ fn line_endings_and_byte_order_marks_do_not_change_results() {
 }
 
 #[test]
+fn result_files_fail_the_job_until_it_discards_them() {
+    let pool = JobPool::start(|_| {});
+    pool.write_file("fit.sh", "#SBATCH --array=0-1\necho 42 | tee result_$SLURM_ARRAY_TASK_ID.csv");
+    let failure = pool.run_line("job submit fit.sh --array 0 --wait");
+    failure.assert_exit_code(1);
+    let failed_status = pool.get_job_status("fit.sh");
+    assert!(failed_status.to_string().contains("result_0.csv"), "{failed_status}");
+    assert_eq!(pool.run_job("fit.sh --array 0 --discard-files"), "42\n");
+    assert_eq!(pool.get_job_status("fit.sh")["job_id"].as_str().unwrap(), failed_status["job_id"]);
+
+    pool.write_file("job.toml", "program = 'fit.sh'\ndiscard_files = true");
+    assert_eq!(pool.run_job("job.toml"), "42\n42\n");
+    pool.write_file("valid.sh", "tee copy | grep -q 42");
+    pool.write_file("print.sh", "echo 42");
+    assert_eq!(pool.run_job("print.sh --validator valid.sh"), "42\n");
+}
+
+#[test]
+fn every_output_is_verified_by_default() {
+    let pool = JobPool::start(|_| {});
+    let submit_job = |flags: &str| {
+        pool.run_line(&format!("job submit --wrap true --wait --json{flags}")).parse_json()["job_id"].clone()
+    };
+    assert_eq!(submit_job(""), submit_job(" --verify all"));
+    assert_ne!(submit_job(""), submit_job(" --verify 5%"));
+}
+
+#[test]
 fn sbatch_lines_are_applied_reported_or_refused() {
     let pool = JobPool::start(|_| {});
     pool.write_file(
