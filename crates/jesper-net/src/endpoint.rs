@@ -75,9 +75,9 @@ impl Endpoint {
         &self,
         target: Target<impl Display>,
         lane: Lane,
-        message: &EncodedMessage,
+        message: EncodedMessage,
     ) -> Result<(), NetError> {
-        self.get_or_dial_link(target, lane)?.send_encoded_frame(message.0.clone())
+        self.get_or_dial_link(target, lane)?.send_encoded_frame(message.0)
     }
 
     /// Queues a request at once. The response returns on the same lane.

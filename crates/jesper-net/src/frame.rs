@@ -14,7 +14,8 @@ pub const PROTOCOL_VERSION: u16 = 5;
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The largest payload accepted before the remote endpoint is authorized.
 pub(crate) const MAX_HELLO_BYTES: usize = 64 << 10;
-pub(crate) const HEADER_BYTES: usize = 9;
+/// The bytes of a frame before its payload.
+pub const HEADER_BYTES: usize = 9;
 
 /// Each lane is a separate TCP connection, so large transfers never queue ahead of small messages.
 /// Order is preserved within a lane only.
@@ -66,6 +67,7 @@ impl Hello {
 }
 
 /// The frame of a large message. All links that send it share its buffer.
+#[derive(Clone)]
 pub struct EncodedMessage(pub(crate) Bytes);
 
 impl EncodedMessage {
@@ -156,7 +158,8 @@ pub(crate) fn append_frame(
         .expect("writing to a Vec cannot fail");
 }
 
-pub(crate) fn measure_payload(payload: &impl BorshSerialize) -> Result<usize, NetError> {
+/// Returns the encoded length of `payload`, unless it exceeds [`MAX_FRAME_BYTES`].
+pub fn measure_payload(payload: &impl BorshSerialize) -> Result<usize, NetError> {
     match borsh::object_length(payload).unwrap_or(usize::MAX) {
         size if size > MAX_FRAME_BYTES => Err(NetError::PayloadTooLarge { size, limit: MAX_FRAME_BYTES }),
         size => Ok(size),

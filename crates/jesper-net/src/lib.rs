@@ -16,6 +16,7 @@ mod frame;
 mod handler;
 mod lab_buffers;
 mod link;
+mod queue_limits;
 mod records;
 mod resolver;
 mod statistics;
@@ -25,9 +26,10 @@ mod transfer_clock;
 
 pub use endpoint::{Endpoint, Target, bind_listener};
 pub use error::{NetError, Rejection};
-pub use frame::{EncodedMessage, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION};
+pub use frame::{EncodedMessage, HEADER_BYTES, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION, measure_payload};
 pub use handler::{Handler, Session};
 pub use link::{PendingResponse, Responder};
+pub use queue_limits::QueueLimits;
 pub use statistics::Statistics;
 pub use tls::Identity;
 pub use transfer_clock::{

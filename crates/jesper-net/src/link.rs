@@ -13,17 +13,11 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
-use crate::NetError;
 use crate::frame::{HEADER_BYTES, Kind, append_frame, measure_payload};
 use crate::statistics::Counters;
 use crate::transfer_clock::ConnectionProgress;
+use crate::{NetError, QueueLimits};
 
-/// The most bytes queued on one link.
-const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
-/// Above this total over all of an endpoint's links, only links under their reserved size accept frames.
-const MAX_ENDPOINT_QUEUE_BYTES: u64 = 256 << 20;
-/// Stalled links cannot take this share of the queue from the other links.
-const RESERVED_LINK_QUEUE_BYTES: usize = 256 << 10;
 /// The most unanswered requests on one link.
 const MAX_PENDING_REQUESTS: usize = 1 << 16;
 /// Frames are appended to one buffer, and so written in one system call, up to this size.
@@ -276,15 +270,13 @@ impl Link {
         if let Some(reason) = &state.close_reason {
             return Err(reason.clone());
         }
-        let limit = match kind {
+        let (limits, endpoint_bytes) = (QueueLimits::DEFAULT, self.counters.queued_bytes.load(Relaxed));
+        let has_room = match kind {
             // These frames report a full queue, so they need room beyond it.
-            Kind::Dropped => 2 * MAX_LINK_QUEUE_BYTES,
-            _ if self.counters.queued_bytes.load(Relaxed) > MAX_ENDPOINT_QUEUE_BYTES => {
-                RESERVED_LINK_QUEUE_BYTES
-            }
-            _ => MAX_LINK_QUEUE_BYTES - payload_length,
+            Kind::Dropped => state.queued_bytes <= 2 * limits.link_bytes,
+            _ => limits.has_room(payload_length, state.queued_bytes, endpoint_bytes as usize),
         };
-        if state.queued_bytes > limit {
+        if !has_room {
             return Err(NetError::QueueFull);
         }
         let frame_length = HEADER_BYTES + payload_length;

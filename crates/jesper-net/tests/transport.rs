@@ -357,7 +357,7 @@ async fn shared_and_copied_messages_keep_their_order_on_more_links_than_threads(
             for target in receivers.iter().map(TestNode::get_target) {
                 match index % 2 {
                     0 => sender.endpoint.send_message(target, Lane::Bulk, message).unwrap(),
-                    _ => sender.endpoint.send_encoded_message(target, Lane::Bulk, &encoded).unwrap(),
+                    _ => sender.endpoint.send_encoded_message(target, Lane::Bulk, encoded.clone()).unwrap(),
                 }
             }
         }

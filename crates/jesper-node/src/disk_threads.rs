@@ -1,14 +1,17 @@
 //! The threads that block on the disk: one syncs the log, one writes checkpoints and packed segments, and the readers
 //! load what the page cache lacks.
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use jesper_store::{DiskRead, Ledger, WriteBatch};
+use jesper_event_loop::Input;
+use jesper_store::{DiskRead, WriteBatch};
 use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
 
-use crate::inbox::{Event, Inbox};
+use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
 /// After each step the background thread pauses for this multiple of its duration, so it backs off on a busy disk.
@@ -22,7 +25,8 @@ pub struct DiskThreads {
     reads: mpsc::Sender<DiskRead>,
     read_receiver: Arc<Mutex<mpsc::Receiver<DiskRead>>>,
     /// A reader starts only when none is idle.
-    idle_reader_count: usize,
+    idle_reader_count: Arc<AtomicUsize>,
+    read_seconds: Histogram,
     inbox: Arc<Inbox>,
 }
 
@@ -37,46 +41,40 @@ impl DiskThreads {
         Ok(Self {
             reads,
             read_receiver: Arc::new(Mutex::new(read_receiver)),
-            idle_reader_count: 0,
+            idle_reader_count: Arc::default(),
+            read_seconds: metrics.disk_read_seconds,
             inbox: inbox.clone(),
             log_batches: spawn_thread("disk", inbox.clone(), record_duration)?,
             background_batches: spawn_thread("background", inbox.clone(), pause_thread)?,
         })
     }
 
-    /// Starts the ledger's next batches. Each result arrives as `Event::WriteFinished`.
-    pub fn submit_batches(&self, ledger: &mut Ledger) {
-        let send_batch = |sender: &mpsc::Sender<_>, batch: Option<WriteBatch>| {
-            if let Some(batch) = batch {
-                sender.send(batch).expect("a disk thread outlives its sender");
-            }
-        };
-        send_batch(&self.log_batches, ledger.take_write_batch());
-        send_batch(&self.background_batches, ledger.take_background_batch());
+    pub fn submit_log_batch(&self, batch: WriteBatch) {
+        self.log_batches.send(batch).expect("a disk thread outlives its sender");
     }
 
-    /// Starts the ledger's next reads. Each result arrives as `Event::ReadFinished`.
-    pub fn submit_reads(&mut self, ledger: &mut Ledger) -> io::Result<()> {
-        while let Some(read) = ledger.take_disk_read() {
-            match self.idle_reader_count.checked_sub(1) {
-                Some(idle_count) => self.idle_reader_count = idle_count,
-                None => self.spawn_reader()?,
-            }
-            self.reads.send(read).expect("read_receiver is open");
+    pub fn submit_background_batch(&self, batch: WriteBatch) {
+        self.background_batches.send(batch).expect("a disk thread outlives its sender");
+    }
+
+    pub fn submit_read(&self, read: DiskRead) -> io::Result<()> {
+        if self.idle_reader_count.try_update(SeqCst, SeqCst, |count| count.checked_sub(1)).is_err() {
+            self.spawn_reader()?;
         }
+        self.reads.send(read).expect("read_receiver is open");
         Ok(())
-    }
-
-    pub fn record_finished_read(&mut self) {
-        self.idle_reader_count += 1;
     }
 
     fn spawn_reader(&self) -> io::Result<()> {
         let (receiver, inbox) = (self.read_receiver.clone(), self.inbox.clone());
+        let (idle_count, read_seconds) = (self.idle_reader_count.clone(), self.read_seconds.clone());
         let execute_reads = move || {
             for read in std::iter::from_fn(|| receiver.lock().recv().ok()) {
                 let started_at = Instant::now();
-                inbox.push_event(Event::ReadFinished(read.execute(), started_at.elapsed()));
+                let (finished, latency) = (read.execute(), started_at.elapsed());
+                read_seconds.observe(latency.as_secs_f64());
+                idle_count.fetch_add(1, SeqCst);
+                inbox.push_input(Input::ReadFinished(finished, latency));
             }
         };
         thread::Builder::new().name("reader".into()).spawn(execute_reads).map(drop)
@@ -93,7 +91,7 @@ fn spawn_thread(
     thread::Builder::new().name(name.into()).spawn(move || {
         for batch in receiver {
             let started_at = Instant::now();
-            inbox.push_event(Event::WriteFinished(batch.execute()));
+            inbox.push_input(Input::WriteFinished(batch.execute()));
             handle_duration(started_at.elapsed());
         }
     })?;

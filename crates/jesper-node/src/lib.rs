@@ -1,22 +1,18 @@
-//! A node process: drives [`jesper_protocol::Core`] with real sockets, a disk and the system clock.
+//! A node process: drives [`jesper_event_loop::Node`] with real sockets, a disk and the system clock.
 //!
 //! The caller's thread runs the core and its sockets, so a message reaches the core
 //! without a thread switch. The [`disk_threads`] do its I/O. The `services` thread runs jobs and maintenance,
 //! with the sockets of their calls.
 
-mod admission;
-mod batching;
 mod clock;
-mod clones;
-mod cpu_monitor;
+mod clone_check;
 mod disk_threads;
 mod driver;
 mod inbox;
-mod interceptor;
+mod meters;
 mod metrics;
 mod services;
 mod sessions;
-mod shared_commit;
 mod store_mount;
 mod store_opening;
 mod store_origin;
@@ -26,14 +22,15 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-pub use interceptor::Interceptor;
 use jesper_admin::NodeConfig;
+use jesper_event_loop::Input;
+pub use jesper_event_loop::Interceptor;
 use jesper_net::{Endpoint, Identity, bind_listener};
 use jesper_store::StoreError;
 use jesper_types::ConfigError;
 
 use crate::driver::Driver;
-use crate::inbox::{Event, Inbox};
+use crate::inbox::Inbox;
 use crate::services::Services;
 use crate::sessions::Authenticator;
 use crate::store_opening::open_core;
@@ -100,7 +97,7 @@ impl Node {
         let (node, pool_id) = (config.get_node_id(), core.membership().pool_id());
         let create_identity = || Identity::new(config.secret_key.seed(), pool_id.0, config.lab.0);
         if let Some(address) = core.membership().get_node_address(&node)
-            && runtime.block_on(clones::is_node_running(create_identity(), node, address))
+            && runtime.block_on(clone_check::is_node_running(create_identity(), node, address))
         {
             return Err(NodeError::Cloned(address.into()));
         }
@@ -117,7 +114,7 @@ impl Node {
             let shutdown_inbox = inbox.clone();
             tokio::spawn(async move {
                 shutdown.await;
-                shutdown_inbox.push_event(Event::Shutdown);
+                shutdown_inbox.push_input(Input::Shutdown);
             });
             // `shutdown` installs its signal handlers before the open port announces that the node is ready.
             tokio::task::yield_now().await;

@@ -11,18 +11,19 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use jesper_event_loop::LoopCounters;
 use jesper_net::Statistics;
 use jesper_store::StoreStatistics;
 use jesper_types::status::{NodeStatus, ShardRole, ShardStatus, SuspicionReason};
 use jesper_types::wire::Response;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::inbox::{Event, Inbox};
+use crate::inbox::Inbox;
 
 const MAX_CONNECTIONS: usize = 16;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,12 +35,8 @@ const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=u
 pub struct Metrics {
     pub disk_write_seconds: Histogram,
     pub disk_read_seconds: Histogram,
-    pub dropped_messages: Counter,
-    pub admission_rejections: Counter,
-    pub admission_queue_length: Gauge,
     save_seconds: Histogram,
     read_seconds: Histogram,
-    iterations: Counter,
     busy_seconds: Counter<f64, AtomicU64>,
 }
 
@@ -49,18 +46,13 @@ impl Metrics {
         Self {
             disk_write_seconds: create_histogram(),
             disk_read_seconds: create_histogram(),
-            dropped_messages: Counter::default(),
-            admission_rejections: Counter::default(),
-            admission_queue_length: Gauge::default(),
             save_seconds: create_histogram(),
             read_seconds: create_histogram(),
-            iterations: Counter::default(),
             busy_seconds: Counter::default(),
         }
     }
 
-    pub fn record_iteration(&self, duration_us: u64) {
-        self.iterations.inc();
+    pub fn record_busy_time(&self, duration_us: u64) {
         self.busy_seconds.inc_by(duration_us as f64 / 1e6);
     }
 
@@ -76,6 +68,8 @@ impl Metrics {
         &self,
         status: &NodeStatus,
         store: &StoreStatistics,
+        counters: LoopCounters,
+        queued_input_count: usize,
         endpoints: [Statistics; 2],
     ) -> String {
         let mut registry = Registry::with_prefix("jesper");
@@ -95,24 +89,28 @@ impl Metrics {
         registry.register(
             "dropped_messages",
             "Messages not sent because the peer is down or its queue is full",
-            own.dropped_messages,
+            ConstCounter::new(counters.dropped_messages),
         );
         registry.register(
             "admission_rejections",
             "Requests refused and messages dropped because their lab exceeded its share",
-            own.admission_rejections,
+            ConstCounter::new(counters.admission_rejections),
         );
         registry.register(
             "admission_queue_length",
             "Requests and messages that wait for their lab's share",
-            own.admission_queue_length,
+            ConstGauge::new(queued_input_count as i64),
         );
         registry.register(
             "peer_receipt_seconds",
             "Time from a commit to a peer lab's receipt",
             lab_histograms::LabHistograms(status.receipt_latencies.clone()),
         );
-        registry.register("core_rounds", "Iterations of the event loop", own.iterations);
+        registry.register(
+            "core_rounds",
+            "Iterations of the event loop",
+            ConstCounter::new(counters.iterations),
+        );
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
         for (name, help, value) in
             list_counters(status, &endpoints).into_iter().chain(list_store_counters(store))
@@ -159,7 +157,7 @@ async fn build_response(
         return Ok(response);
     }
     let (sender, receiver) = oneshot::channel();
-    inbox.push_event(Event::EncodeMetrics(sender));
+    inbox.push_metrics_request(sender);
     *response.body_mut() = receiver.await.unwrap_or_default();
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE));
     Ok(response)

@@ -11,6 +11,7 @@ use jesper_admin::{NodeConfig, RootKeyFile};
 use jesper_client::{
     Client, DATA_KEY_SERVICE_NAME, NetEnvironment, RecordClient, compare_data_key, run_maintenance_service,
 };
+use jesper_event_loop::Input;
 use jesper_jobs::{JobService, SERVICE_NAME, ServiceContext};
 use jesper_net::Responder;
 use jesper_protocol::Core;
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::inbox::{Event, Inbox};
+use crate::inbox::Inbox;
 
 /// The subdirectory of the data directory that the job service owns.
 pub const JOBS_DIRECTORY: &str = "jobs";
@@ -80,7 +81,7 @@ impl Services {
                 || !core.membership().is_first_node(&core.member().node),
             has_unverified_disk: core.ledger().is_unverified(),
             on_tiers: Box::new(move |tiers, is_own_tier_unknown| {
-                inbox.push_event(Event::Tiers { tiers, is_own_tier_unknown })
+                inbox.push_input(Input::Tiers { tiers, is_own_tier_unknown })
             }),
             scan_runtime: scan_runtime.handle.clone(),
         })?;

@@ -1,15 +1,16 @@
-//! Authenticates connections against the current membership, and decodes their frames into events.
+//! Authenticates connections against the current membership, and decodes their frames into input.
 //! Calls of services bypass the core, so that they do not wait for its iterations.
 
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use jesper_event_loop::Input;
 use jesper_net::{Handler, Lane, NetError, PeerId, Rejection, Responder, Session};
 use jesper_types::{LabId, Membership, NodeId, Principal, PublicKey, decode};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::inbox::{Event, Inbox};
+use crate::inbox::Inbox;
 use crate::services::Services;
 
 #[derive(Clone)]
@@ -35,7 +36,7 @@ impl Handler for Authenticator {
         let membership = self.membership.subscribe();
         let node = NodeId { lab: LabId(peer.lab), key: PublicKey(peer.key) };
         if membership.borrow().is_retired(&node) {
-            self.inbox.push_event(Event::RetiredNodeRejected(node));
+            self.inbox.push_input(Input::RetiredNodeRejected(node));
         }
         let principal = authenticate_key(&membership.borrow(), node.lab, node.key)?;
         let (inbox, services) = (self.inbox.clone(), self.services.clone());
@@ -45,7 +46,7 @@ impl Handler for Authenticator {
     fn handle_link_down(&self, peer: &PeerId, error: &NetError) {
         let node = NodeId { lab: LabId(peer.lab), key: PublicKey(peer.key) };
         tracing::debug!(?node, %error, "link down");
-        self.inbox.push_event(Event::LinkDown(node));
+        self.inbox.push_input(Input::LinkDown(node));
     }
 }
 
@@ -86,7 +87,7 @@ impl Session for MemberSession {
             .principal
             .node()
             .ok_or_else(|| Rejection::Malformed("a user key sent a peer message".into()))?;
-        self.inbox.push_event(Event::Message { from: node, message, byte_count: payload.len() });
+        self.inbox.push_input(Input::Message { from: node, message, byte_count: payload.len() });
         Ok(())
     }
 
@@ -96,7 +97,7 @@ impl Session for MemberSession {
         if self.is_service_lane {
             self.services.handle_call(principal, request, responder);
         } else {
-            self.inbox.push_event(Event::Request { principal, request, responder, byte_count });
+            self.inbox.push_input(Input::Request { principal, request, responder, byte_count });
         }
         Ok(())
     }

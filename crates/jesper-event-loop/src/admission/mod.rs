@@ -11,14 +11,13 @@ mod cost;
 mod tests;
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
-use jesper_types::LabId;
-use jesper_types::wire::{Refusal, Response};
+use jesper_types::wire::Refusal;
+use jesper_types::{LabId, Timestamp};
 
-use self::cost::estimate_event_cost;
+use self::cost::estimate_input_cost;
 pub use self::cost::estimate_response_cost;
-use crate::inbox::Event;
+use crate::{Input, MILLISECOND, SECOND};
 
 /// The CPU time that one lab's input of one class may take in an iteration.
 const MAX_SHARE_US: u64 = 8_000;
@@ -27,7 +26,7 @@ const MAX_TOTAL_SHARE_US: u64 = 32_000;
 /// At full CPU contention, one lab's input of one class may take this fraction of the time.
 const CONTENDED_TIME_FRACTION: f64 = 0.25;
 /// The contended limit applies only while commits of more than one owner have arrived within this time.
-const COMPETITION_TIMEOUT: Duration = Duration::from_secs(1);
+const COMPETITION_TIMEOUT: u64 = SECOND;
 /// The work in one queue, which is at most 100 MB.
 const MAX_QUEUED_US: u64 = 256_000;
 /// Above this work in all queues together, only a queue below an equal part of it accepts items.
@@ -35,20 +34,20 @@ const MAX_TOTAL_QUEUED_US: u64 = 640_000;
 /// The bytes that one lab's commits may add to one disk write.
 const DISK_SHARE_BYTES: u64 = 8 << 20;
 /// Below the time after which a client probes a silent writer.
-const MAX_REQUEST_DELAY: Duration = Duration::from_millis(400);
-const RETRY_AFTER_MS: u32 = 200;
+const MAX_REQUEST_DELAY: u64 = 400 * MILLISECOND;
+pub const OVERLOAD_REFUSAL: Refusal = Refusal::Overloaded { retry_after_ms: 200 };
 
 /// Decides when, and whether, the core gets each item of input.
 pub struct AdmissionControl<T> {
     flows: foldhash::HashMap<(LabId, Class), Flow<T>>,
     share_us: u64,
     total_queued_us: u64,
-    iteration_started_at: Option<Instant>,
+    iteration_started_at: Option<Timestamp>,
     /// From 0 on an uncontended machine to 1.
     contention: f64,
     last_committing_lab: Option<LabId>,
     /// When a commit last followed one of another owner. `None` after `COMPETITION_TIMEOUT`.
-    competed_at: Option<Instant>,
+    competed_at: Option<Timestamp>,
     /// The end of the log when the disk shares were last renewed.
     renewal_position: u64,
 }
@@ -83,44 +82,35 @@ struct Flow<T> {
     /// Includes what earlier iterations took beyond their shares.
     spent_us: u64,
     disk_bytes: u64,
-    queue: VecDeque<(T, Cost, Instant)>,
+    queue: VecDeque<(T, Cost, Timestamp)>,
     queued_us: u64,
 }
 
-impl AdmissionControl<Event> {
-    /// Replaces the new `events` by those of this iteration. Returns the number of refused requests and dropped messages.
-    pub fn filter_events(&mut self, now: Instant, events: &mut Vec<Event>) -> usize {
-        let mut decisions = Decisions { admitted: Vec::with_capacity(events.len()), rejected: Vec::new() };
+impl<R> AdmissionControl<Input<R>> {
+    /// Replaces the new `inputs` by those of this iteration. Returns the requests to refuse and the messages to drop.
+    pub fn filter_inputs(&mut self, now: Timestamp, inputs: &mut Vec<Input<R>>) -> Vec<Input<R>> {
+        let mut decisions = Decisions { admitted: Vec::with_capacity(inputs.len()), rejected: Vec::new() };
         self.start_iteration(now, &mut decisions);
-        for event in events.drain(..) {
-            match estimate_event_cost(&event) {
-                Some(cost) => self.offer_item(now, event, cost, &mut decisions),
-                None => decisions.admitted.push(event),
+        for input in inputs.drain(..) {
+            match estimate_input_cost(&input) {
+                Some(cost) => self.offer_item(now, input, cost, &mut decisions),
+                None => decisions.admitted.push(input),
             }
         }
-        *events = decisions.admitted;
-        let rejected_count = decisions.rejected.len();
-        for event in decisions.rejected {
-            if let Event::Request { responder, .. } = event {
-                responder.send_response(&Response::Refused(Refusal::Overloaded {
-                    retry_after_ms: RETRY_AFTER_MS,
-                }));
-            }
-        }
-        rejected_count
+        *inputs = decisions.admitted;
+        decisions.rejected
     }
 }
 
 impl<T> AdmissionControl<T> {
     /// Renews the shares of CPU time, and decides on the queued items that are due.
-    fn start_iteration(&mut self, now: Instant, decisions: &mut Decisions<T>) {
+    fn start_iteration(&mut self, now: Timestamp, decisions: &mut Decisions<T>) {
         self.competed_at.take_if(|time| now - *time > COMPETITION_TIMEOUT);
         let elapsed = now - self.iteration_started_at.replace(now).unwrap_or(now);
         let mut share_us = self.compute_share();
         if self.is_throttling() {
             // The lower bound lets a lab within its fraction catch up after a long iteration.
-            let earned_us =
-                (elapsed.as_micros() as f64 * CONTENDED_TIME_FRACTION).clamp(1.0, MAX_TOTAL_SHARE_US as f64);
+            let earned_us = (elapsed as f64 * CONTENDED_TIME_FRACTION).clamp(1.0, MAX_TOTAL_SHARE_US as f64);
             share_us = share_us.clamp(earned_us as u64, (earned_us / self.contention.min(1.0)) as u64);
         }
         let previous_share_us = std::mem::replace(&mut self.share_us, share_us);
@@ -141,7 +131,7 @@ impl<T> AdmissionControl<T> {
     }
 
     /// Admits, queues or rejects an item that has just arrived.
-    fn offer_item(&mut self, now: Instant, item: T, cost: Cost, decisions: &mut Decisions<T>) {
+    fn offer_item(&mut self, now: Timestamp, item: T, cost: Cost, decisions: &mut Decisions<T>) {
         if cost.disk_bytes > 0
             && self.last_committing_lab.replace(cost.lab).is_some_and(|lab| lab != cost.lab)
         {

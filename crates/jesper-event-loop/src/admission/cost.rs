@@ -7,7 +7,7 @@ use jesper_types::RECEIPTS_NAMESPACE;
 use jesper_types::wire::{Request, Response};
 
 use super::{Class, Cost};
-use crate::inbox::Event;
+use crate::Input;
 
 const FRAME_US: u64 = 4;
 const BYTES_PER_US: u64 = 400;
@@ -24,13 +24,13 @@ const IMPORTED_RECORD_US: u64 = 3;
 /// Routes, status, evidence and the other requests that scan state or check signatures.
 const CONTROL_REQUEST_US: u64 = 100;
 
-/// Returns `None` for an event that no lab caused.
-pub fn estimate_event_cost(event: &Event) -> Option<Cost> {
-    let (lab, byte_count, (class, work_us, is_commit)) = match event {
-        Event::Message { from, message, byte_count } => {
+/// Returns `None` for input that no lab caused.
+pub fn estimate_input_cost<R>(input: &Input<R>) -> Option<Cost> {
+    let (lab, byte_count, (class, work_us, is_commit)) = match input {
+        Input::Message { from, message, byte_count } => {
             (from.lab, *byte_count as u64, classify_message(message))
         }
-        Event::Request { principal, request, byte_count, .. } => {
+        Input::Request { principal, request, byte_count, .. } => {
             (principal.lab(), *byte_count as u64, (Class::Request, estimate_request_cost(request), false))
         }
         _ => return None,

@@ -9,13 +9,13 @@ type Item = (u8, usize);
 
 struct Fixture {
     control: AdmissionControl<Item>,
-    now: Instant,
+    now: Timestamp,
     item_count: usize,
 }
 
 impl Fixture {
     fn new() -> Self {
-        Self { control: AdmissionControl::default(), now: Instant::now(), item_count: 0 }
+        Self { control: AdmissionControl::default(), now: 0, item_count: 0 }
     }
 
     /// Each offer is a cost and a number of items.

@@ -4,9 +4,9 @@
 //! own core forms large iterations by itself, but nodes that share cores only preempt each other. The interval therefore
 //! grows while the thread waits for a CPU, and falls to zero when it does not (journal/main-job-performance.md).
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use jesper_types::PublicKey;
+use jesper_types::{PublicKey, Timestamp};
 
 const MEASUREMENT_WINDOW: Duration = Duration::from_millis(100);
 /// The interval grows while the thread spends more than this share of the time runnable without a CPU: the first on
@@ -37,7 +37,7 @@ const MAX_BYTES_PER_EVENT: u64 = 16 << 10;
 pub struct BatchPacer {
     /// False on a machine with one core, where the thread waits only for the node's other threads.
     is_enabled: bool,
-    window_started_at: Instant,
+    window_started_at: Timestamp,
     event_count: u64,
     /// One bit per sender, chosen by its key. Collisions only underestimate the count.
     sender_bits: u128,
@@ -54,11 +54,7 @@ pub struct Totals {
 }
 
 impl BatchPacer {
-    pub fn new(now: Instant) -> Self {
-        Self::with_core_count(now, std::thread::available_parallelism().map_or(1, usize::from))
-    }
-
-    fn with_core_count(now: Instant, core_count: usize) -> Self {
+    pub fn new(now: Timestamp, core_count: usize) -> Self {
         Self {
             is_enabled: core_count > 1,
             window_started_at: now,
@@ -77,11 +73,11 @@ impl BatchPacer {
     /// Returns the least time from the start of this iteration, `now`, to the start of the next one.
     pub fn compute_iteration_interval(
         &mut self,
-        now: Instant,
+        now: Timestamp,
         cpu_percent: u8,
         read_totals: impl FnOnce() -> Totals,
     ) -> Duration {
-        let elapsed = now - self.window_started_at;
+        let elapsed = Duration::from_micros(now - self.window_started_at);
         if !self.is_enabled || elapsed < MEASUREMENT_WINDOW {
             return self.iteration_interval;
         }
@@ -126,12 +122,6 @@ pub fn compute_commit_interval(iteration_interval: Duration) -> Duration {
     iteration_interval.min(CONTENDED_ITERATION_INTERVAL) * ITERATIONS_PER_COMMIT
 }
 
-/// Returns the calling thread's total time on a run queue, or zero if the system does not report it.
-pub fn read_cpu_wait() -> Duration {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(text.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0))
-}
-
 /// Maps `input` linearly from the range `inputs`, to which it is clamped, to the range `outputs`.
 fn interpolate_linearly(input: f64, inputs: [f64; 2], outputs: [f64; 2]) -> f64 {
     outputs[0] + (outputs[1] - outputs[0]) * ((input - inputs[0]) / (inputs[1] - inputs[0])).clamp(0.0, 1.0)
@@ -144,12 +134,11 @@ mod tests {
     #[test]
     fn machine_with_one_core_adds_no_delay() {
         for (core_count, expected) in [(1, Duration::ZERO), (2, MAX_ITERATION_INTERVAL)] {
-            let started_at = Instant::now();
-            let mut pacer = BatchPacer::with_core_count(started_at, core_count);
+            let mut pacer = BatchPacer::new(0, core_count);
             for elapsed in (1..30).map(|index| MEASUREMENT_WINDOW * index) {
                 (0..=u8::MAX).for_each(|byte| pacer.record_event(&PublicKey([byte; 32])));
                 let totals = Totals { cpu_wait: elapsed / 2, network_bytes: 0 };
-                pacer.compute_iteration_interval(started_at + elapsed, 100, || totals);
+                pacer.compute_iteration_interval(elapsed.as_micros() as u64, 100, || totals);
             }
             assert_eq!(pacer.iteration_interval, expected, "core_count {core_count}");
         }
@@ -157,14 +146,14 @@ mod tests {
 
     #[test]
     fn only_frequent_small_events_from_many_senders_on_a_contended_cpu_add_delay() {
-        let (mut now, mut totals) = (Instant::now(), Totals::default());
-        let mut pacer = BatchPacer::with_core_count(now, 2);
+        let (mut now, mut totals) = (0, Totals::default());
+        let mut pacer = BatchPacer::new(now, 2);
         let mut run_windows =
             |event_count: u64, sender_count: u64, event_bytes: u64, cpu_wait_ms: u64, cpu_percent: u8| {
                 for _ in 0..30 {
                     (0..event_count)
                         .for_each(|index| pacer.record_event(&PublicKey([(index % sender_count) as u8; 32])));
-                    now += MEASUREMENT_WINDOW;
+                    now += MEASUREMENT_WINDOW.as_micros() as u64;
                     totals.cpu_wait += Duration::from_millis(cpu_wait_ms);
                     totals.network_bytes += event_count * event_bytes;
                     pacer.compute_iteration_interval(now, cpu_percent, || totals);
