@@ -19,7 +19,7 @@ pub const HEADER_BYTES: usize = 9;
 
 /// Each lane is a separate TCP connection, so large transfers never queue ahead of small messages.
 /// Order is preserved within a lane only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Lane {
     Control,
     Bulk,

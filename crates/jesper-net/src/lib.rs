@@ -28,12 +28,13 @@ pub use endpoint::{Endpoint, Target, bind_listener};
 pub use error::{NetError, Rejection};
 pub use frame::{EncodedMessage, HEADER_BYTES, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION, measure_payload};
 pub use handler::{Handler, Session};
-pub use link::{PendingResponse, Responder};
+pub use link::{PendingResponse, Responder, SEGMENT_BYTES};
 pub use queue_limits::QueueLimits;
 pub use statistics::Statistics;
 pub use tls::Identity;
 pub use transfer_clock::{
-    Direction, ExpectedTransfer, TransferClock, TransferLimit, TransferTimer, UnsizedDownload,
+    ConnectionProgress, Direction, ExpectedTransfer, TransferClock, TransferLimit, TransferTimer,
+    UnsizedDownload,
 };
 
 /// An Ed25519 public key.

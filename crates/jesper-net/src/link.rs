@@ -20,8 +20,9 @@ use crate::{NetError, QueueLimits};
 
 /// The most unanswered requests on one link.
 const MAX_PENDING_REQUESTS: usize = 1 << 16;
-/// Frames are appended to one buffer, and so written in one system call, up to this size.
-const SEGMENT_BYTES: usize = 256 << 10;
+/// Frames are appended to one buffer, and so written in one system call, up to this size. A longer request
+/// can be cancelled while it is queued.
+pub const SEGMENT_BYTES: usize = 256 << 10;
 
 /// The response to a request that is already queued. It has no timeout; dropping it abandons the request,
 /// and a large one that is still queued is then not sent.

@@ -5,7 +5,7 @@
 //! remote endpoint therefore cannot postpone a timeout indefinitely (journal/slow-links.md). Times are microseconds.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -45,6 +45,8 @@ pub struct TransferClock {
     unsized_bytes: AtomicU64,
     /// The sum of the sizes of the completed ones.
     verified_bytes: AtomicU64,
+    /// Replaces the runtime's clock.
+    manual_time: OnceLock<AtomicU64>,
 }
 
 /// Measures the transfer time during one wait.
@@ -76,7 +78,7 @@ pub struct ExpectedTransfer {
 
 /// The progress of one connection in one direction.
 #[derive(Default)]
-pub(crate) struct ConnectionProgress {
+pub struct ConnectionProgress {
     active_until: AtomicU64,
     is_incomplete: AtomicBool,
 }
@@ -105,6 +107,11 @@ struct Reading {
 }
 
 impl TransferClock {
+    /// Sets the time, for a simulator. From the first call on, the clock ignores the runtime's time.
+    pub fn set_time(&self, now: u64) {
+        self.manual_time.get_or_init(AtomicU64::default).store(now, Relaxed);
+    }
+
     /// Announces a transfer. `byte_count` must not be an unverified claim of a remote endpoint.
     pub fn expect_transfer(self: &Arc<Self>, direction: Direction, byte_count: u64) -> ExpectedTransfer {
         self.expected_bytes[direction as usize].fetch_add(byte_count, Relaxed);
@@ -121,7 +128,7 @@ impl TransferClock {
     }
 
     pub fn start_timer(&self) -> TransferTimer {
-        let (meters, now) = (*self.meters.lock(), get_time());
+        let (meters, now) = (*self.meters.lock(), self.get_time());
         let readings = meters.map(|meter| Reading {
             initial_byte_count: meter.byte_count,
             byte_count: meter.byte_count,
@@ -147,7 +154,7 @@ impl TransferClock {
     }
 
     /// Records that a connection transferred `byte_count` bytes, and whether they ended within a frame.
-    pub(crate) fn record_transfer(
+    pub fn record_transfer(
         &self,
         connection: &[ConnectionProgress; 2],
         direction: Direction,
@@ -157,7 +164,7 @@ impl TransferClock {
         if byte_count == 0 {
             return;
         }
-        let (progress, now) = (&connection[direction as usize], get_time());
+        let (progress, now) = (&connection[direction as usize], self.get_time());
         let is_progress = progress.is_incomplete.swap(is_incomplete, Relaxed) || is_incomplete;
         let meter = &mut self.meters.lock()[direction as usize];
         meter.update_rate(now, byte_count);
@@ -167,8 +174,13 @@ impl TransferClock {
         }
     }
 
-    fn take_connection_delay(&self, timer: &mut TransferTimer, connection: &[ConnectionProgress; 2]) -> u64 {
-        let now = get_time();
+    /// Returns the time since the previous call in which transfers delayed a response on `connection`.
+    pub fn take_connection_delay(
+        &self,
+        timer: &mut TransferTimer,
+        connection: &[ConnectionProgress; 2],
+    ) -> u64 {
+        let now = self.get_time();
         let [upload, download] = [Direction::Upload, Direction::Download].map(|direction| {
             let index = direction as usize;
             let is_active = now < connection[index].active_until.load(Relaxed)
@@ -179,6 +191,10 @@ impl TransferClock {
             self.advance_timer(timer, direction, is_active || is_starting)
         });
         upload.max(download)
+    }
+
+    fn get_time(&self) -> u64 {
+        self.manual_time.get().map_or_else(read_tokio_time, |time| time.load(Relaxed))
     }
 
     /// Returns what unsized downloads have delivered during `timer`, up to what they can have had in flight at once.
@@ -196,7 +212,7 @@ impl TransferClock {
             reading.max_expected_bytes.max(self.get_expected_bytes(direction) + verified_bytes);
         let limit = TransferLimit::from_expected_bytes(expected_bytes);
         let (byte_limit, time_limit) = (reading.initial_byte_count + limit.byte_count, limit.duration_us);
-        let busy_us = meter.get_busy_time(get_time());
+        let busy_us = meter.get_busy_time(self.get_time());
         let excluded_us = match is_delayed && reading.byte_count <= byte_limit {
             true => busy_us.saturating_sub(reading.busy_us).min(time_limit - reading.excluded_us),
             false => 0,
@@ -268,7 +284,7 @@ impl Meter {
     }
 }
 
-fn get_time() -> u64 {
+fn read_tokio_time() -> u64 {
     static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
     ORIGIN.elapsed().as_micros() as u64
 }
@@ -292,7 +308,7 @@ mod tests {
         /// Downloads on each connection at its rate in kB/s. Returns the milliseconds excluded on the first.
         async fn run_download(&self, rates: [u64; 2], duration_ms: u64) -> u64 {
             // A paused clock can start before the origin that another test has set.
-            while get_time() == 0 {
+            while read_tokio_time() == 0 {
                 tokio::time::advance(Duration::from_millis(STEP_MS)).await;
             }
             let (mut timer, mut excluded_us) = (self.clock.start_timer(), 0);

@@ -21,6 +21,7 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Client {
     pub principal: Principal,
+    pub machine: usize,
     pub handle: RecordClient<ManualEnvironment>,
     /// Identifies the watermarks of `handle`.
     pub session: usize,
@@ -105,11 +106,13 @@ impl Simulation {
     /// Adds a client of lab `lab_index` without any state, and returns its index.
     pub fn add_client(&mut self, lab_index: usize) -> usize {
         let principal = self.pool.labs[lab_index].get_user();
-        let environment = ManualEnvironment::new(self.rng.random(), self.scheduler.now);
+        let environment = ManualEnvironment::new(self.rng.random(), self.scheduler.now).with_transfer_clock();
         environment.set_clock_offset(self.client_clock_offset);
         let (handle, session) = self.create_session(environment, principal.lab());
+        let machine = self.add_machine();
         self.clients.push(Client {
             principal,
+            machine,
             handle,
             session,
             pending_calls: Vec::new(),

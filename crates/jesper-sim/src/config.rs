@@ -1,6 +1,8 @@
 //! The parameters of one run. A seed selects a pool shape, a threat and a subset of the faults, because
 //! runs that differ widely reach more states than runs that all use every fault.
 
+use jesper_net::QueueLimits;
+use jesper_store::StoreConfig;
 use jesper_types::{Limits, TierTable};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -48,6 +50,14 @@ pub struct Config {
     pub site_count: Option<usize>,
     /// Whether placement knows those sites, and each client is in its lab's site.
     pub has_declared_sites: bool,
+    /// This many consecutive nodes of a lab share a machine. Each client has its own.
+    pub nodes_per_machine: usize,
+    /// The cores of each machine. With `None`, iterations take no time.
+    pub core_count: Option<usize>,
+    /// The bandwidth of each machine in each direction. `None` is unlimited.
+    pub bytes_per_second: Option<u64>,
+    pub queue_limits: QueueLimits,
+    pub store: StoreConfig,
     /// This and the following fields are in microseconds.
     pub network_latency: u64,
     pub fsync_latency: u64,
@@ -76,6 +86,11 @@ impl Config {
             client_reset_probability: 0.0,
             site_count: None,
             has_declared_sites: false,
+            nodes_per_machine: 1,
+            core_count: None,
+            bytes_per_second: None,
+            queue_limits: QueueLimits::DEFAULT,
+            store: StoreConfig::for_simulation(),
             network_latency: MILLISECOND,
             fsync_latency: MILLISECOND,
             mean_call_interval: 50 * MILLISECOND,
@@ -137,6 +152,7 @@ impl Config {
             has_declared_sites: false,
             replays_statements: matches!(threat, Threat::LyingLab(_)) && rng.random(),
             eviction_interval: choose_value(rng, [None, None, None, Some(50 * MILLISECOND), Some(SECOND)]),
+            ..Self::new_fault_free(seed)
         }
     }
 }

@@ -50,6 +50,9 @@ pub enum Fault {
     Split,
     GroupChange,
     ForgedCommit,
+    Reboot,
+    StalledMachine,
+    SlowMachine,
 }
 
 #[derive(Default)]
@@ -106,8 +109,11 @@ impl Simulation {
             Fault::PoolPowerLoss => {
                 (0..self.nodes.len()).for_each(|index| self.restart_node(index, true, duration.min(SECOND)))
             }
-            Fault::Shutdown => self.shut_down_node(index, duration)?,
+            Fault::Shutdown => self.shut_down_node(index, duration),
             Fault::Pause => node.paused_until = now + duration,
+            Fault::Reboot => self.reboot_machine(index, duration),
+            Fault::StalledMachine => self.stall_machine(index, duration),
+            Fault::SlowMachine => self.machines[node.machine].slowdown = choose_value(rng, [1, 10, 100]),
             Fault::ClockJump => {
                 node.clock_offset = choose_value(rng, [-3600, -20, -1, 0, 1, 20, 3600]) * SECOND as i64;
                 self.wake_node(index, now);
@@ -146,9 +152,13 @@ impl Simulation {
     /// Ends every fault except lying.
     pub fn heal_faults(&mut self) -> CheckResult {
         self.heal_network();
+        self.machines.iter_mut().for_each(|machine| machine.slowdown = 1);
         for index in 0..self.nodes.len() {
-            if self.nodes[index].has_failing_disk {
-                self.crash_node(index, true);
+            let node = &self.nodes[index];
+            let is_stopping =
+                node.process.as_ref().is_some_and(|process| process.max_restart_delay.is_some());
+            if node.has_failing_disk || is_stopping {
+                self.crash_node(index, node.has_failing_disk);
             }
             let node = &mut self.nodes[index];
             node.sends_until_power_loss = None;
@@ -249,15 +259,6 @@ impl Simulation {
     fn restart_node(&mut self, index: usize, is_power_loss: bool, max_delay: u64) {
         self.crash_node(index, is_power_loss);
         self.schedule_restart(index, max_delay);
-    }
-
-    fn shut_down_node(&mut self, index: usize, max_delay: u64) -> CheckResult {
-        let Some(process) = &mut self.nodes[index].process else { return Ok(()) };
-        process.core.begin_shutdown(self.scheduler.now);
-        self.wake_node(index, self.scheduler.now);
-        self.run_for(50 * MILLISECOND)?;
-        self.restart_node(index, false, max_delay);
-        Ok(())
     }
 
     fn replace_disk(&mut self, index: usize, disk: MemoryDisk, max_delay: u64) {

@@ -1,14 +1,17 @@
-//! A deterministic simulator. It runs the production state machines, store and client library on a
+//! A deterministic simulator. It runs the production event loop, state machines, store and client library on a
 //! simulated network, disk and clock, injects faults, and checks each promise. See `docs/testing.md`.
 
 mod arbitrary;
 mod checkers;
 mod client;
 mod config;
+mod connections;
 mod faults;
 mod forged_openings;
 mod forgery;
+mod iteration;
 mod liar;
+mod machine;
 mod mutation;
 mod network;
 mod node;

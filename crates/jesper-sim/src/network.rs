@@ -1,19 +1,23 @@
 //! The simulated network between nodes and clients.
 //!
-//! A healthy link is FIFO, like a connection. The sender of a lost packet learns of the loss later,
+//! Each lane of a healthy link is FIFO, like a connection. The sender of a lost packet learns of the loss later,
 //! through a link failure, as it would from a keepalive timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_client::LinkError;
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_client::{LinkError, select_request_lane};
+use jesper_event_loop::select_lane;
+use jesper_net::{Lane, NetError};
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
-    NodeId, Timestamp,
+    NodeId, Timestamp, decode, encode,
     wire::{Request, Response},
 };
 use rand::Rng;
 
 use crate::{
+    connections::SendQueues,
     mutation::mutate_payload,
     scheduler::{MILLISECOND, SECOND},
     simulation::{Event, Simulation},
@@ -66,11 +70,14 @@ pub struct Network {
     pub fault_probability: f64,
     /// The probability of replacing an integer in a packet by an extreme value.
     pub mutation_probability: f64,
-    /// The arrival time of the last packet on each link that was ever used.
+    /// The arrival time of the last packet on the control lane of each link that was ever used.
     pub last_arrivals: BTreeMap<(Endpoint, Endpoint), Timestamp>,
+    /// The same for the other lanes, whose packets do not overtake those of the control lane.
+    last_bulk_arrivals: BTreeMap<(Endpoint, Endpoint), Timestamp>,
+    pub send_queues: BTreeMap<Endpoint, SendQueues>,
     /// The sender and target of each request to move a replica.
     pub move_requests: BTreeSet<(Endpoint, NodeId)>,
-    buffered_packets: Vec<Packet>,
+    buffered_packets: Vec<(Packet, Lane)>,
 }
 
 impl Simulation {
@@ -79,7 +86,17 @@ impl Simulation {
         self.send_packet(Packet { source, destination, payload: Payload::Peer(message) });
     }
 
-    pub fn send_packet(&mut self, mut packet: Packet) {
+    /// A response uses the control lane, because its request is not known here.
+    pub fn send_packet(&mut self, packet: Packet) {
+        let lane = match &packet.payload {
+            Payload::Peer(message) => select_lane(message),
+            Payload::Request(_, request) => select_request_lane(request),
+            Payload::Response(..) | Payload::LinkDown => Lane::Control,
+        };
+        self.send_packet_on_lane(packet, lane);
+    }
+
+    pub fn send_packet_on_lane(&mut self, mut packet: Packet, lane: Lane) {
         if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::RequestMove(target))) = packet.payload {
             self.network.move_requests.insert((packet.source, target));
         }
@@ -96,10 +113,44 @@ impl Simulation {
             self.statistics.increment("mutated packets");
             packet.payload = payload;
         }
+        self.queue_frame(packet, lane);
+    }
+
+    /// Reports to the sender of `packet`, or to the client that awaits it, that its send queue has not accepted it.
+    pub(crate) fn report_send_error(&mut self, packet: Packet, error: &NetError) {
+        self.trace_packet("overflow", &packet);
+        self.statistics.increment("frames that a send queue refused");
+        match (packet.source, packet.destination) {
+            (Endpoint::Node(source), Endpoint::Node(destination)) => {
+                let peer = self.nodes[destination].id;
+                if let Some(process) = &mut self.nodes[source].process {
+                    process.handle_send_error(peer, error);
+                }
+            }
+            (Endpoint::Node(_), Endpoint::Client(_)) => {
+                let delay = self.sample_latency();
+                self.report_lost_packet(packet, delay, false);
+            }
+            (Endpoint::Client(_), _) => self.report_lost_packet(packet, 0, true),
+        }
+    }
+
+    /// Returns what a receiver decodes from the encoding of `payload`, and the length of that.
+    pub(crate) fn transcode_payload<T: BorshSerialize + BorshDeserialize>(
+        &mut self,
+        payload: &T,
+    ) -> Option<(T, usize)> {
+        let bytes = encode(payload);
+        let decoded = decode(&bytes).inspect_err(|_| self.statistics.increment("malformed frames")).ok()?;
+        Some((decoded, bytes.len()))
+    }
+
+    /// Delivers or loses `packet`, whose last byte leaves its sender at `sent_at`.
+    pub(crate) fn propagate_packet(&mut self, packet: Packet, lane: Lane, sent_at: Timestamp) {
         let link = (packet.source, packet.destination);
         let is_blocked = self.network.blocked_links.contains(&link);
         if is_blocked && self.network.buffers_blocked_packets {
-            return self.network.buffered_packets.push(packet);
+            return self.network.buffered_packets.push((packet, lane));
         }
         let [is_lost, is_reordered, is_duplicated] =
             [(); 3].map(|()| self.rng.random_bool(self.network.fault_probability));
@@ -109,7 +160,7 @@ impl Simulation {
             return self.report_lost_packet(packet, delay, false);
         }
         let latency = self.sample_latency() / self.get_link_speedup(link);
-        let mut arrival = self.scheduler.now + latency;
+        let mut arrival = sent_at + latency;
         if self.network.has_exact_timing
             && ![link, (link.1, link.0)].iter().any(|link| self.network.last_arrivals.contains_key(link))
         {
@@ -122,7 +173,11 @@ impl Simulation {
         if is_reordered {
             arrival += self.rng.random_range(0..MAX_REORDERING_DELAY);
         } else {
-            let last_arrival = self.network.last_arrivals.entry(link).or_default();
+            let mut last_arrival = self.network.last_arrivals.entry(link).or_default();
+            if lane != Lane::Control {
+                arrival = arrival.max(*last_arrival);
+                last_arrival = self.network.last_bulk_arrivals.entry(link).or_default();
+            }
             arrival = arrival.max(*last_arrival);
             *last_arrival = arrival;
         }
@@ -205,8 +260,8 @@ impl Simulation {
         self.network.blocked_links.clear();
         (self.network.filter, self.network.diversion) = (None, None);
         self.network.fault_probability = 0.0;
-        for packet in std::mem::take(&mut self.network.buffered_packets) {
-            self.send_packet(packet);
+        for (packet, lane) in std::mem::take(&mut self.network.buffered_packets) {
+            self.propagate_packet(packet, lane, self.scheduler.now);
         }
     }
 }

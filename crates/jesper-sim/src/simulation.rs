@@ -12,8 +12,10 @@ use crate::{
     checkers::{AcceptanceRequest, CheckResult, Statements, ensure},
     client::{Call, Client},
     config::Config,
+    connections::ConnectionId,
     faults::FaultState,
-    network::{Endpoint, Network, Packet, Payload},
+    machine::Machine,
+    network::{Endpoint, Network, Packet, Payload, create_link_error},
     node::Node,
     scheduler::Scheduler,
     statistics::Statistics,
@@ -24,6 +26,8 @@ const READER_COUNT: usize = 2;
 
 pub enum Event {
     Deliver(Box<Packet>),
+    /// The next turn of a connection.
+    Transmit(ConnectionId),
     StepNode(usize),
     RestartNode(usize),
     PollClient(usize),
@@ -39,6 +43,7 @@ pub struct Simulation {
     pub membership: Arc<Membership>,
     pub verifier: Arc<Verifier>,
     pub network: Network,
+    pub machines: Vec<Machine>,
     pub nodes: Vec<Node>,
     pub node_indexes: BTreeMap<NodeId, usize>,
     pub clients: Vec<Client>,
@@ -71,6 +76,7 @@ impl Simulation {
             membership: Arc::new(pool.membership.clone()),
             verifier: Arc::new(Verifier::new(pool.membership.pool_id())),
             network: Network::default(),
+            machines: Vec::new(),
             nodes: Vec::new(),
             node_indexes: BTreeMap::new(),
             clients: Vec::new(),
@@ -128,6 +134,7 @@ impl Simulation {
                 Event::PollClient(index) if take_due(&mut self.clients[index].wake_at) => {
                     self.poll_client(index)?
                 }
+                Event::Transmit(id) => self.transmit_frames(id),
                 Event::RestartNode(index) => self.start_node(index)?,
                 Event::StepNode(_) | Event::PollClient(_) => {}
             }
@@ -159,6 +166,9 @@ impl Simulation {
         match (packet.destination, packet.payload) {
             (Endpoint::Node(index), payload) => self.receive_packet(index, Packet { payload, ..packet }),
             (Endpoint::Client(index), Payload::Response(token, result)) => {
+                let result = result.and_then(|response| {
+                    Ok(self.transcode_payload(&response).ok_or_else(|| create_link_error(false))?.0)
+                });
                 self.clients[index].handle.environment().handle_response(token, result);
                 self.poll_client(index)?;
             }

@@ -81,6 +81,8 @@ mod switches {
     thread_local! {
         pub static DISABLED_RULE: Cell<Option<Rule>> = const { Cell::new(None) };
         pub static SIMULATES_SIGNATURES: Cell<bool> = const { Cell::new(false) };
+        /// The simulated signatures that this thread has created, and those that it has verified without a cache.
+        pub static SIGNATURE_COUNTS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
     }
 
     pub fn is_enforced(rule: Rule) -> bool {

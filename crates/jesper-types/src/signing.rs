@@ -92,6 +92,8 @@ impl SecretKey {
     fn sign_root(&self, root: &Hash) -> [u8; 64] {
         #[cfg(feature = "simulation")]
         if let Some(bytes) = crate::fault_injection::simulate_signature(&self.public_key, root) {
+            crate::fault_injection::SIGNATURE_COUNTS
+                .with(|counts| counts.update(|(signed, verified)| (signed + 1, verified)));
             return bytes;
         }
         self.key_pair.sign(root).as_ref().try_into().expect("signatures have 64 bytes")

@@ -67,16 +67,14 @@ impl Verifier {
     /// Returns whether all claims hold, and if so caches them. Calling this first makes the
     /// individual `verify` calls cheap; those calls then identify an invalid signature.
     pub fn verify_batch(&self, mut claims: Vec<Claim>) -> bool {
-        #[cfg(feature = "simulation")]
-        claims.retain(|claim| {
-            crate::fault_injection::simulate_signature(&claim.key, &claim.root) != Some(claim.bytes)
-        });
         claims.retain(|claim| !self.is_cached(claim));
         if claims.is_empty() {
             return true;
         }
         claims.sort_unstable();
         claims.dedup();
+        #[cfg(feature = "simulation")]
+        claims.retain(|claim| !self.accept_simulated_claim(claim));
         let items = claims.iter().map(|claim| (claim.key, claim.root, claim.bytes));
         let is_valid = verify_signatures(items, |key| self.decompress_key(key));
         if is_valid {
@@ -108,6 +106,18 @@ impl Verifier {
             ));
         }
         signatures
+    }
+
+    /// Counts and caches `claim` if it has a valid simulated signature.
+    #[cfg(feature = "simulation")]
+    fn accept_simulated_claim(&self, claim: &Claim) -> bool {
+        use crate::fault_injection::{SIGNATURE_COUNTS, simulate_signature};
+        let is_valid = simulate_signature(&claim.key, &claim.root) == Some(claim.bytes);
+        if is_valid {
+            SIGNATURE_COUNTS.with(|counts| counts.update(|(signed, verified)| (signed, verified + 1)));
+            self.cache_claim(claim);
+        }
+        is_valid
     }
 
     fn cache_claim(&self, claim: &Claim) {

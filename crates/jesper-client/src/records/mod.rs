@@ -51,7 +51,7 @@ pub use changes::ChangeCursor;
 pub use control::Location;
 pub use environment::{Environment, LinkError};
 pub use manual::{ManualEnvironment, PendingOperation};
-pub use network::NetEnvironment;
+pub use network::{NetEnvironment, select_request_lane};
 pub use page::ProvedPage;
 pub use publisher::{LabSurvey, Publisher, compute_lab_quorum};
 pub use read::{Consistency, ReadOptions};

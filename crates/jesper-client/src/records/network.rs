@@ -136,28 +136,31 @@ impl Environment for NetEnvironment {
         }
         let target = find_target(membership, node);
         let clock = self.endpoint().transfer_clock();
-        let upload = match &request {
-            Request::Write(WriteRequest { operation: Operation::Put { value, .. }, .. }) => {
-                Some(clock.expect_transfer(Direction::Upload, value.len() as u64))
-            }
-            _ => None,
-        };
-        let pending =
-            target.map(|target| self.endpoint().send_request(target, select_lane(&request), &request));
+        let upload = expect_upload(clock, &request);
+        let pending = target
+            .map(|target| self.endpoint().send_request(target, select_request_lane(&request), &request));
         Either::Left(NetReply { pending, timer: clock.start_timer(), _upload: upload })
     }
 
     fn take_transfer_time(&self, reply: &mut Self::Reply) -> u64 {
-        let Either::Left(NetReply { pending: Some(pending), timer, .. }) = reply else { return 0 };
-        self.endpoint().transfer_clock().take_response_delay(timer, pending)
+        match reply {
+            Either::Left(NetReply { pending: Some(pending), timer, .. }) => {
+                self.endpoint().transfer_clock().take_response_delay(timer, pending)
+            }
+            Either::Left(_) => 0,
+            Either::Right(reply) => reply.take_transfer_time(),
+        }
     }
 
     fn try_cancel_request(&self, reply: &Self::Reply) -> bool {
-        matches!(reply, Either::Left(NetReply { pending: Some(pending), .. }) if pending.try_cancel())
+        match reply {
+            Either::Left(reply) => reply.pending.as_ref().is_some_and(PendingResponse::try_cancel),
+            Either::Right(reply) => reply.try_cancel(),
+        }
     }
 
     fn transfer_clock(&self) -> Option<&Arc<TransferClock>> {
-        self.as_manual().is_none().then(|| self.endpoint().transfer_clock())
+        self.as_manual().map_or_else(|| Some(self.endpoint().transfer_clock()), Environment::transfer_clock)
     }
 
     fn sleep_until(&self, time: Timestamp) -> Self::Timer {
@@ -204,7 +207,16 @@ fn find_target(membership: &Membership, node: NodeId) -> Option<Target<&str>> {
     membership.get_node_address(&node).map(|address| Target { peer, address })
 }
 
-fn select_lane(request: &Request) -> Lane {
+/// Announces the value of `request`, if it has one.
+pub(super) fn expect_upload(clock: &Arc<TransferClock>, request: &Request) -> Option<ExpectedTransfer> {
+    let Request::Write(WriteRequest { operation: Operation::Put { value, .. }, .. }) = request else {
+        return None;
+    };
+    Some(clock.expect_transfer(Direction::Upload, value.len() as u64))
+}
+
+/// Returns the lane of `request` and of its response.
+pub fn select_request_lane(request: &Request) -> Lane {
     let is_bulk = match request {
         Request::Write(write) => {
             matches!(&write.operation, Operation::Put { value, .. } if value.len() > MAX_CONTROL_PAYLOAD_BYTES)
