@@ -6,7 +6,7 @@ use jesper_protocol::{
     PeerMessage, ShardMessage,
     message::{FetchReply, Report, TransferTarget},
 };
-use jesper_store::{TransferItem, TransferPage};
+use jesper_store::{MAX_ITEMS_PER_PAGE, TransferItem, TransferPage};
 use jesper_tree::{Forest, Leaf, MAX_DEPTH, log::MerkleLog};
 use jesper_types::{wire::Record, *};
 
@@ -43,8 +43,9 @@ pub fn serve_invented_ancestor_state(simulation: &mut Simulation, roles: Roles) 
     // A replica's report can arrive first, and the learner then fetches from that replica.
     let Some(id) = fetch_id else { return Ok(()) };
     simulation.statistics.increment("invented ancestor states");
-    let reply = create_invented_state(simulation, &shard);
-    owner.send_message(simulation, learner, ShardMessage::Fetched { id, reply });
+    for reply in create_invented_state(simulation, &shard) {
+        owner.send_message(simulation, learner, ShardMessage::Fetched { id, reply });
+    }
     simulation.run_for(10 * MILLISECOND)?;
     simulation.check_isolated_nodes(0)?;
     let ledger = simulation.get_core(learner).expect("the learner runs").ledger();
@@ -57,7 +58,7 @@ pub fn serve_invented_ancestor_state(simulation: &mut Simulation, roles: Roles) 
 }
 
 /// The proved keys are short. The headers' keys, from which recovery builds the tree, exceed its depth limit.
-fn create_invented_state(simulation: &mut Simulation, shard: &Shard) -> FetchReply {
+fn create_invented_state(simulation: &mut Simulation, shard: &Shard) -> [FetchReply; 2] {
     let saved = simulation.history[0].get_saved_write().expect("a scenario starts with a put");
     let (mut leaves, mut items) = (Vec::new(), Vec::new());
     for index in 0..MAX_DEPTH + 2 {
@@ -95,9 +96,10 @@ fn create_invented_state(simulation: &mut Simulation, shard: &Shard) -> FetchRep
         certified: Arc::new(CertifiedHead { head, receipts: Vec::new() }),
         split_proofs: vec![forest.prove_split(root, split_key)],
     };
-    FetchReply::Page {
-        index: 0,
-        target,
-        page: Box::new(TransferPage { items, is_last: true, ..Default::default() }),
-    }
+    let last_items = items.split_off(MAX_ITEMS_PER_PAGE);
+    [(0, items), (1, last_items)].map(|(index, items)| FetchReply::Page {
+        index,
+        target: target.clone(),
+        page: Box::new(TransferPage { items, is_last: index == 1, ..Default::default() }),
+    })
 }
