@@ -6,10 +6,12 @@
 //! [`two_liars`] checks another lab's reads against a lying owner and replica, and
 //! [`full_replicas`] the read votes of replicas that cannot catch up.
 //! [`late_promises`] checks the confirmation of promises and receipts, and [`overdue_writers`] when a repair stops waiting for a writer.
+//! [`leases`] checks that a forced seal outlasts the leases of retired replicas.
 
 pub mod forced_seals;
 pub mod full_replicas;
 pub mod late_promises;
+pub mod leases;
 pub mod old_disks;
 pub mod overdue_writers;
 pub mod possible_loss;

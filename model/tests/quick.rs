@@ -2,8 +2,8 @@
 
 use clap::ValueEnum;
 use jesper_model::{
-    Config, Mutation, Reconfiguration, check_model, forced_seals, full_replicas, late_promises, old_disks,
-    overdue_writers, possible_loss, two_liars,
+    Config, Mutation, Reconfiguration, check_model, forced_seals, full_replicas, late_promises, leases,
+    old_disks, overdue_writers, possible_loss, two_liars,
 };
 
 #[test]
@@ -284,4 +284,17 @@ fn lying_replica_blocks_repair_without_writer() {
     let config = overdue_writers::Config { liar: Some(0), checks_progress: true, mutation: None };
     let property = check_model(config, true).violation.map(|(property, _)| property);
     assert_eq!(property, Some(overdue_writers::PROGRESS_PROPERTY));
+}
+
+#[test]
+fn forced_seal_outlasts_the_lease_of_a_retired_replica() {
+    use leases::{Config, Mutation};
+    for directory_node_count in [2, 3] {
+        let outcome = check_model(Config { directory_node_count, mutation: None }, false);
+        assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{directory_node_count}");
+    }
+    for &mutation in Mutation::value_variants() {
+        let config = Config { directory_node_count: 3, mutation: Some(mutation) };
+        assert!(check_model(config, true).violation.is_some(), "{config:?} was not detected");
+    }
 }
