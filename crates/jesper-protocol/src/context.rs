@@ -33,6 +33,7 @@ use crate::{
     transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
     unsynced_commits::UnsyncedCommits,
+    withheld_values::WithheldValues,
     work_shares::WorkShares,
 };
 
@@ -92,8 +93,7 @@ pub(crate) struct Context {
     pub failed_audits: BTreeMap<NodeId, Suspicion>,
     /// The replicas that have left a challenge of this node unanswered.
     pub unanswered_audits: Vec<(ShardId, NodeId)>,
-    /// Labs under audit, which get no state transfer of a shard until the given time.
-    pub withheld_transfers: BTreeMap<(ShardId, LabId), Timestamp>,
+    pub withheld_values: WithheldValues,
     /// When this node, as a writer, last accepted a lab's request to move its replica of the range with a given start.
     pub move_request_times: BTreeMap<(Vec<u8>, LabId), Timestamp>,
     tiers: BTreeMap<LabId, usize>,
@@ -163,7 +163,7 @@ impl Context {
             new_successions: Vec::new(),
             failed_audits: BTreeMap::new(),
             unanswered_audits: Vec::new(),
-            withheld_transfers: BTreeMap::new(),
+            withheld_values: WithheldValues::default(),
             move_request_times: BTreeMap::new(),
             penalized_labs: Default::default(),
             root_conflict_labs: Default::default(),

@@ -29,6 +29,7 @@ mod timer;
 mod transfer_budget;
 mod unlogged_heads;
 mod unsynced_commits;
+mod withheld_values;
 mod work_shares;
 
 pub use self::core::Core;

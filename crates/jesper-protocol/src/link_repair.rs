@@ -69,11 +69,10 @@ impl LinkRepair {
     pub fn handle_message(&mut self, context: &mut Context, id: ShardId, from: NodeId, message: LinkMessage) {
         match message {
             LinkMessage::Request { key, hash, with_values } => {
-                let is_withheld = with_values && context.withheld_transfers.contains_key(&(id, from.lab));
-                if !is_withheld
-                    && context.transfer_budget.can_start_transfer(&from.lab)
+                if context.transfer_budget.can_start_transfer(&from.lab)
                     && let Some(links) =
                         self.continue_search(context, from.lab, (id, key), &hash, with_values)
+                    && !context.withheld_values.contains_records((id, from.lab), &links)
                 {
                     context.transfer_budget.record_page(from.lab, get_encoded_length(&links) as usize, 0);
                     context.send_message(from, PeerMessage::Link(id, LinkMessage::Links(links)));

@@ -38,6 +38,8 @@ pub enum PeerMessage {
     Link(ShardId, LinkMessage),
     /// A log sync of the sender does not return. While that lasts, this precedes its other messages once a second.
     DiskStalled,
+    Lease(LeaseMessage),
+    RepairScan(RepairScanMessage),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -246,6 +248,36 @@ pub struct RecordAddress {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum LeaseMessage {
+    /// To a directory node, which answers unless it knows the sender to be retired.
+    Request { id: u64 },
+    Answer {
+        id: u64,
+        /// The retired nodes of the requester's lab.
+        #[borsh(deserialize_with = "decode_bounded_list::<MAX_NODES_PER_LAB, PublicKey, _>")]
+        retired_keys: Vec<PublicKey>,
+        /// Within a lab, the microseconds for which the requester has a lease.
+        duration: u64,
+    },
+}
+
+/// A node with a quarantine asks a directory node of its lab whether the pool can do without that data.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum RepairScanMessage {
+    /// `index` counts the receiver's shards in the order in which it has learned of them.
+    Request {
+        incarnation: u64,
+        index: u64,
+    },
+    /// Covers the shards from `index` up to `next_index`, or to the end.
+    Repaired {
+        index: u64,
+        next_index: Option<u64>,
+    },
+    Unrepaired,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgeMessage {
     Request,
     Report(Vec<AgeSample>),
@@ -280,11 +312,6 @@ pub enum AuditMessage {
         #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, AuditAnswer, _>")]
         answers: Vec<AuditAnswer>,
     },
-    /// Asks a co-replica to supply no values of these records to `lab` until the audit's deadline.
-    Withhold {
-        lab: LabId,
-        records: Vec<RecordAddress>,
-    },
     /// Asks a co-replica to challenge `node` for a record that it failed to return to the sender.
     Recheck {
         node: NodeId,
@@ -292,6 +319,25 @@ pub enum AuditMessage {
     },
     RequestValue(RecordAddress),
     Value(RecordAddress, Bytes),
+    SpotCheck(SpotCheckMessage),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SpotCheckMessage {
+    /// Asks a co-replica to supply these values to no node or client of `lab`.
+    Withhold {
+        lab: LabId,
+        value_hashes: Vec<Hash>,
+    },
+    ConfirmWithholding,
+    Challenge {
+        nonce: u64,
+        records: Vec<RecordAddress>,
+    },
+    /// Holds the result of [`Self::compute_digest`]. It is small, so a slow link does not delay it.
+    Answer(Hash),
+    /// Ends the sender's request to withhold values from this lab.
+    Release(LabId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -302,8 +348,15 @@ pub enum AuditAnswer {
         signature: Signature,
     },
     Lost,
-    /// The node is behind, or the owner has removed the value. The challenge stays pending.
+    /// The node is behind or withholds the value, or the owner has removed it. The challenge stays pending.
     NotHeld,
+}
+
+impl SpotCheckMessage {
+    /// Covers the answering `lab`, which could otherwise pass the challenge on to a co-replica.
+    pub fn compute_digest(nonce: u64, lab: LabId, values: &[Bytes]) -> Hash {
+        hash_object("jesper.spot-check", &(nonce, lab, values))
+    }
 }
 
 impl Signable for LogPosition {
@@ -326,6 +379,7 @@ impl PeerMessage {
                 | Self::Pong(_)
                 | Self::Leaving
                 | Self::DiskStalled
+                | Self::Lease(_)
         )
     }
 

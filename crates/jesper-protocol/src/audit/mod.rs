@@ -2,6 +2,7 @@
 //! A failed audit is this node's own suspicion; only a signed wrong answer is evidence.
 
 mod samples;
+mod spot_checks;
 
 use std::collections::BTreeMap;
 
@@ -16,9 +17,12 @@ use rand::{
 };
 
 pub(crate) use self::samples::prefetch_audited_records;
-use self::samples::{
-    MAX_SAMPLE_BYTES, MAX_SAMPLE_COUNT, Sampling, find_retained_record, may_be_retained, read_samples,
-    read_value, start_sampling,
+use self::{
+    samples::{
+        MAX_SAMPLE_BYTES, MAX_SAMPLE_COUNT, Sampling, find_retained_record, may_be_retained, read_samples,
+        read_value, start_sampling,
+    },
+    spot_checks::{SecretSample, SpotChecks},
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -33,8 +37,8 @@ const MAX_PENDING_CHALLENGES: usize = 64;
 const MAX_CHALLENGE_WORK_US: u64 = 64 * MILLISECOND;
 const MAX_PENDING_REPAIRS: usize = 4096;
 const RETRY_INTERVAL: u64 = 2 * SECOND;
-/// Co-replicas withhold the sampled values from the audited lab for this long.
-const AUDIT_DEADLINE: u64 = 3 * SECOND;
+/// A node's further failures within this time request no recheck.
+const MIN_RECHECK_INTERVAL: u64 = 3 * SECOND;
 /// A challenge fails after this many unanswered attempts while the peer is reachable.
 const MAX_ATTEMPT_COUNT: u64 = 30;
 /// A node that inherits a challenge from another node of its lab gets at least this many attempts.
@@ -45,8 +49,7 @@ const FAILED_AUDIT_LIFETIME: u64 = 24 * 3600 * SECOND;
 #[derive(Default)]
 pub(crate) struct Auditor {
     challenges: BTreeMap<(ShardId, NodeId), Challenge>,
-    /// Per shard, audited lab and auditor: the withheld records and the time of the request.
-    withheld: BTreeMap<(ShardId, LabId, NodeId), (Vec<RecordAddress>, Timestamp)>,
+    spot_checks: SpotChecks,
     /// Records whose stored values are lost.
     repairs: Vec<(ShardId, RecordAddress)>,
     /// The next audit waits for this one, so a busy disk makes audits rarer.
@@ -58,6 +61,8 @@ pub(crate) struct Auditor {
 struct Challenge {
     nonce: u64,
     headers: Vec<RecordHeader>,
+    /// For the spot check that follows if the peer passes.
+    secret_sample: Option<SecretSample>,
     /// The retry intervals in which the peer was reachable, and all of them.
     attempt_count: u64,
     period_count: u64,
@@ -111,8 +116,10 @@ impl Auditor {
     pub fn handle_tick(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
         let now = context.now;
         context.failed_audits.retain(|_, suspicion| now.abs_diff(suspicion.since) < FAILED_AUDIT_LIFETIME);
-        self.withheld.retain(|_, (_, time)| now.abs_diff(*time) < AUDIT_DEADLINE);
-        context.withheld_transfers.retain(|_, time| now.abs_diff(*time) < AUDIT_DEADLINE / 3);
+        context.withheld_values.remove_expired(now);
+        if let Some((local, peer, header)) = self.spot_checks.handle_tick(context, shards) {
+            record_failure(context, local, peer, &header);
+        }
         if context.poll_interval(&mut self.retried_at, RETRY_INTERVAL) {
             for (shard, header) in context.ledger.take_corrupt_values() {
                 self.schedule_repair(context, shard, get_address(&header));
@@ -150,8 +157,9 @@ impl Auditor {
             && let Some(local) = shards.get(&sampling.shard)
             && let Some(&peer) = local.list_peers(context).choose(&mut context.rng)
         {
-            let headers = read_samples(context, sampling);
-            self.start_challenge(context, local, peer, headers);
+            let (headers, secret_headers) = read_samples(context, sampling);
+            let secret_sample = SecretSample::read(context, &local.shard.id, peer.lab, secret_headers);
+            self.start_challenge(context, local, peer, headers, secret_sample);
         }
     }
 
@@ -166,20 +174,17 @@ impl Auditor {
     ) {
         let shard = local.shard.id;
         match message {
-            AuditMessage::Challenge { records, .. } | AuditMessage::Withhold { records, .. }
-                if records.len() > MAX_SAMPLE_COUNT => {}
+            AuditMessage::Challenge { records, .. } if records.len() > MAX_SAMPLE_COUNT => {}
             AuditMessage::Challenge { nonce, records } => {
-                let answers = self.answer_challenge(context, &shard, nonce, records);
+                let answers = self.answer_challenge(context, &shard, from.lab, nonce, records);
                 context
                     .send_message(from, PeerMessage::Audit(shard, AuditMessage::Answer { nonce, answers }));
             }
             AuditMessage::Answer { nonce, answers } => {
                 self.check_answers(context, gossip, local, from, nonce, answers)
             }
-            AuditMessage::Withhold { lab, records } => {
-                if local.descriptor().replicas.iter().any(|replica| replica.node.lab == lab) {
-                    self.withhold_records(context, (shard, lab, from), records);
-                }
+            AuditMessage::SpotCheck(message) => {
+                self.spot_checks.handle_message(context, local, from, message)
             }
             AuditMessage::Recheck { node, .. } if node == context.me.node => {
                 if let Some(total_count) = count_logged_event(&mut context.counters.own_failed_audits) {
@@ -200,14 +205,13 @@ impl Auditor {
                 {
                     // Replacing an overdue challenge would restart its deadline, so that it never fails.
                     self.challenges.retain(|key, pending| *key != (shard, node) || pending.attempt_count > 1);
-                    self.start_challenge(context, local, node, vec![stored.header]);
+                    self.start_challenge(context, local, node, vec![stored.header], None);
                 }
             }
             AuditMessage::RequestValue(address) => {
-                let is_withheld = self.withheld.iter().any(|(key, (records, _))| {
-                    (key.0, key.1) == (shard, from.lab) && records.contains(&address)
-                });
-                if !is_withheld && let Some((_, Some(value))) = read_value(context, &shard, &address) {
+                if let Some((stored, Some(value))) = read_value(context, &shard, &address)
+                    && !context.withheld_values.contains_any((shard, from.lab), [stored.header.value_hash])
+                {
                     context
                         .send_message(from, PeerMessage::Audit(shard, AuditMessage::Value(address, value)));
                 }
@@ -221,25 +225,13 @@ impl Auditor {
         }
     }
 
-    fn withhold_records(
-        &mut self,
-        context: &mut Context,
-        key: (ShardId, LabId, NodeId),
-        records: Vec<RecordAddress>,
-    ) {
-        // Only the first audit in a deadline pauses transfers, so that audits cannot starve a lagging replica.
-        if !self.withheld.keys().any(|other| (other.0, other.1) == (key.0, key.1)) {
-            context.withheld_transfers.insert((key.0, key.1), context.now);
-        }
-        self.withheld.insert(key, (records, context.now));
-    }
-
     fn start_challenge(
         &mut self,
         context: &mut Context,
         local: &LocalShard,
         peer: NodeId,
         headers: Vec<RecordHeader>,
+        secret_sample: Option<SecretSample>,
     ) {
         let shard = local.shard.id;
         let is_busy =
@@ -250,6 +242,7 @@ impl Auditor {
         let challenge = Challenge {
             nonce: 0,
             headers,
+            secret_sample,
             attempt_count: 0,
             period_count: 0,
             started_at: context.now,
@@ -259,7 +252,7 @@ impl Auditor {
         self.send_challenge(context, local, peer, challenge);
     }
 
-    /// Makes `challenge` pending, and sends it if `peer` is reachable. Its values stay withheld from attempt to attempt.
+    /// Makes `challenge` pending, and sends it if `peer` is reachable.
     fn send_challenge(
         &mut self,
         context: &mut Context,
@@ -268,23 +261,11 @@ impl Auditor {
         mut challenge: Challenge,
     ) {
         let shard = local.shard.id;
-        let records: Vec<_> = challenge.headers.iter().map(get_address).collect();
         let is_reachable = !context.is_down(&peer);
         challenge.attempt_count += u64::from(is_reachable);
-        if challenge.attempt_count > 0 {
-            for other in local.list_peers(context).into_iter().filter(|other| *other != peer) {
-                context.send_message(
-                    other,
-                    PeerMessage::Audit(
-                        shard,
-                        AuditMessage::Withhold { lab: peer.lab, records: records.clone() },
-                    ),
-                );
-            }
-            self.withhold_records(context, (shard, peer.lab, context.me.node), records.clone());
-        }
         if is_reachable {
             challenge.nonce = context.rng.random();
+            let records = challenge.headers.iter().map(get_address).collect();
             context.send_message(
                 peer,
                 PeerMessage::Audit(shard, AuditMessage::Challenge { nonce: challenge.nonce, records }),
@@ -341,6 +322,7 @@ impl Auditor {
         &mut self,
         context: &mut Context,
         shard: &ShardId,
+        auditor_lab: LabId,
         nonce: u64,
         records: Vec<RecordAddress>,
     ) -> Vec<AuditAnswer> {
@@ -352,6 +334,13 @@ impl Auditor {
             let is_within_limits =
                 byte_count <= MAX_SAMPLE_BYTES && context.get_total_work_us() < work_limit_us;
             results.push(match is_within_limits.then(|| read_value(context, shard, &address)).flatten() {
+                Some((stored, _))
+                    if context
+                        .withheld_values
+                        .contains_any((*shard, auditor_lab), [stored.header.value_hash]) =>
+                {
+                    Err(AuditAnswer::NotHeld)
+                }
                 Some((stored, Some(value))) => {
                     byte_count += value.len() as u64;
                     let statement =
@@ -418,6 +407,9 @@ impl Auditor {
             Some(header) => record_failure(context, local, from, &header),
             None if challenge.headers.is_empty() => {
                 context.counters.passed_audits += 1;
+                if let Some(sample) = challenge.secret_sample.take() {
+                    self.spot_checks.add_sample(local, from, sample);
+                }
                 context.liveness.full_replicas.remove(&key);
             }
             None => return,
@@ -445,7 +437,11 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
     context.counters.failed_audits += 1;
     let suspicion = Suspicion { node, shard, reason: SuspicionReason::FailedAudit, since: context.now };
     // Asking again for each failed recheck would never end.
-    if context.failed_audits.get(&node).is_none_or(|known| context.has_elapsed(known.since, AUDIT_DEADLINE)) {
+    if context
+        .failed_audits
+        .get(&node)
+        .is_none_or(|known| context.has_elapsed(known.since, MIN_RECHECK_INTERVAL))
+    {
         tracing::warn!(
             node = context.membership.get_node_name(&node),
             ?shard,

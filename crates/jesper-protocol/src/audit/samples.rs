@@ -11,7 +11,8 @@ use rand::Rng;
 
 use crate::{
     context::Context,
-    message::{AuditMessage, RecordAddress},
+    message::{AuditMessage, RecordAddress, SpotCheckMessage},
+    withheld_values::MAX_WITHHELD_VALUE_COUNT,
 };
 
 pub const MAX_SAMPLE_COUNT: usize = 64;
@@ -27,8 +28,12 @@ const MAX_LOOKUP_BYTES: u64 = 4 << 20;
 pub struct Sampling {
     pub shard: ShardId,
     pub ticket: Option<ReadTicket>,
-    samples: Vec<(Vec<u8>, SampleDepth)>,
+    samples: Vec<Sample>,
+    /// For a spot check. Their values are loaded too.
+    secret_samples: Vec<Sample>,
 }
+
+type Sample = (Vec<u8>, SampleDepth);
 
 #[derive(Clone, Copy)]
 struct SampleDepth {
@@ -44,30 +49,42 @@ impl SampleDepth {
 
 /// Selects keys at the settled head, alternately by record count and by bytes.
 pub fn start_sampling(context: &mut Context, shard: ShardId) -> Sampling {
-    let (ledger, mut samples) = (&mut context.ledger, Vec::new());
+    let (ledger, mut samples, mut secret_samples) = (&mut context.ledger, Vec::new(), Vec::new());
     ledger.begin_deferral();
-    for index in 0..MAX_SAMPLE_COUNT {
+    for index in 0..MAX_SAMPLE_COUNT + MAX_WITHHELD_VALUE_COUNT {
         let Some((key, location)) = ledger.select_record(&shard, context.rng.random(), index % 2 == 1) else {
             continue;
         };
         let max_depth = if index == 0 { MAX_FIRST_SAMPLE_DEPTH } else { MAX_SAMPLE_DEPTH };
         let depth = SampleDepth { random: context.rng.random(), max_depth };
-        samples.push((key.to_vec(), depth));
+        let (list, last_step) = match index < MAX_SAMPLE_COUNT {
+            true => (&mut samples, PrefetchStep::Stop),
+            false => (&mut secret_samples, PrefetchStep::ReadValue),
+        };
+        list.push((key.to_vec(), depth));
         let mut remaining_links = None;
         ledger.prefetch_chain(location, move |link| {
             let next = remaining_links.get_or_insert_with(|| 0..depth.resolve_depth(link)).next();
-            next.map_or(PrefetchStep::Stop, |_| PrefetchStep::ReadPredecessor)
+            next.map_or(last_step, |_| PrefetchStep::ReadPredecessor)
         });
     }
-    Sampling { shard, ticket: ledger.end_deferral(ReadAccount::Verification, None), samples }
+    Sampling { shard, ticket: ledger.end_deferral(ReadAccount::Verification, None), samples, secret_samples }
 }
 
-/// Returns the retained versions among those that `sampling` has selected.
-pub fn read_samples(context: &Context, sampling: Sampling) -> Vec<RecordHeader> {
+/// Returns the records for the challenge, and the secret ones. A replica that holds the former has reached the latter.
+pub fn read_samples(context: &Context, sampling: Sampling) -> (Vec<RecordHeader>, Vec<RecordHeader>) {
+    let [headers, mut secret_headers] = [sampling.samples, sampling.secret_samples]
+        .map(|samples| read_retained_headers(context, &sampling.shard, samples));
+    let max_counter = headers.iter().map(|header| header.counter.commit).max();
+    secret_headers.retain(|header| Some(header.counter.commit) <= max_counter);
+    (headers, secret_headers)
+}
+
+fn read_retained_headers(context: &Context, shard: &ShardId, samples: Vec<Sample>) -> Vec<RecordHeader> {
     let mut headers = Vec::new();
     let mut byte_count = 0;
-    for (key, depth) in sampling.samples {
-        let location = context.ledger.locate_settled_record(&sampling.shard, &key);
+    for (key, depth) in samples {
+        let location = context.ledger.locate_settled_record(shard, &key);
         let Some(latest) = location.and_then(|location| context.ledger.read_record(location).ok()) else {
             continue;
         };
@@ -98,7 +115,12 @@ pub fn prefetch_audited_records(
     message: &AuditMessage,
 ) -> Option<ReadTicket> {
     let addresses = match message {
-        AuditMessage::Challenge { records, .. } if records.len() <= MAX_SAMPLE_COUNT => records,
+        AuditMessage::Challenge { records, .. }
+        | AuditMessage::SpotCheck(SpotCheckMessage::Challenge { records, .. })
+            if records.len() <= MAX_SAMPLE_COUNT =>
+        {
+            records
+        }
         AuditMessage::Recheck { record, .. }
         | AuditMessage::RequestValue(record)
         | AuditMessage::Value(record, _) => std::slice::from_ref(record),

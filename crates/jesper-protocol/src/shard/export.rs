@@ -37,8 +37,8 @@ struct Transfer {
     /// The sizes of the pages in transit, oldest first.
     unacknowledged_bytes: VecDeque<usize>,
     active_at: Timestamp,
-    /// A writer's index is needed for failover and is not throttled.
-    is_throttled: bool,
+    /// False for a writer's index, which is needed for failover and is not throttled.
+    has_values: bool,
     /// The size of the commits since the transfer began. Their values are not freed before it ends.
     pinned_bytes: u64,
     /// The reads that the next page waits for.
@@ -78,19 +78,20 @@ impl Exports {
 }
 
 impl Transfer {
-    fn can_send_page(&self, context: &Context, to: &NodeId) -> bool {
+    fn can_send_page(&self, context: &Context, shard: ShardId, to: &NodeId) -> bool {
         let acknowledged_count = self.next_index as usize - self.unacknowledged_bytes.len();
         self.unacknowledged_bytes.len() < WINDOW_PAGES.min(INITIAL_WINDOW_PAGES + acknowledged_count)
             && !ReadTicket::is_pending(&self.ticket)
+            && !(self.has_values && context.withheld_values.has_request((shard, to.lab)))
             && self.unacknowledged_bytes.iter().sum::<usize>() < WINDOW_BYTES
-            && (context.transfer_budget.can_send_page(&to.lab) || !self.is_throttled || self.next_index == 0)
+            && (context.transfer_budget.can_send_page(&to.lab) || !self.has_values || self.next_index == 0)
     }
 }
 
 impl LocalShard {
     /// Returns whether a page waits for nothing but the next flush.
     pub fn has_pending_page(&self, context: &Context) -> bool {
-        self.exports.0.iter().any(|(node, transfer)| transfer.can_send_page(context, node))
+        self.exports.0.iter().any(|(node, transfer)| transfer.can_send_page(context, self.shard.id, node))
     }
 
     pub(super) fn advance_exports(&mut self, context: &mut Context) {
@@ -128,16 +129,13 @@ impl LocalShard {
             }
             _ => request.settled_length,
         };
-        let is_withheld =
-            request.with_values && context.withheld_transfers.contains_key(&(self.shard.id, from.lab));
         let can_export = (state.keeps_values() || !request.with_values)
             && self.exports.0.len() < MAX_EXPORT_COUNT
             && self.exports.0.keys().filter(|node| node.lab == from.lab).count() < MAX_EXPORTS_PER_LAB
             && (!request.with_values || context.transfer_budget.can_start_transfer(&from.lab))
             && request
                 .byte_count_limit
-                .is_none_or(|limit| context.ledger.get_settled_summary(&self.shard.id).byte_count < limit)
-            && !is_withheld;
+                .is_none_or(|limit| context.ledger.get_settled_summary(&self.shard.id).byte_count < limit);
         let settled_length = self.get_settled_length(context);
         let reply = match self.get_transfer_target(context) {
             _ if !self.has_usable_log(context) => FetchReply::Refused,
@@ -156,7 +154,7 @@ impl LocalShard {
                     next_index: 0,
                     unacknowledged_bytes: VecDeque::new(),
                     active_at: context.now,
-                    is_throttled: request.with_values,
+                    has_values: request.with_values,
                     pinned_bytes: 0,
                     ticket: None,
                 };
@@ -165,6 +163,8 @@ impl LocalShard {
             }
             _ => FetchReply::Refused,
         };
+        let reply =
+            if self.has_withheld_value(context, from.lab, &reply) { FetchReply::Refused } else { reply };
         self.anti_entropy.has_lost_receipted_head |= self.has_unrepairable_tail(context);
         let may_be_in_transit = request.mode == FetchMode::Direct && self.role.is_writer() && reply.is_bulk();
         let reply = if may_be_in_transit { FetchReply::Barrier } else { reply };
@@ -193,11 +193,19 @@ impl LocalShard {
             && self.list_tail_heads(context).any(|head| self.read_tail_commit(context, head).is_none())
     }
 
+    fn has_withheld_value(&self, context: &Context, lab: LabId, reply: &FetchReply) -> bool {
+        let FetchReply::Tail { commits, .. } = reply else { return false };
+        let mutations = commits.iter().flat_map(|(commit, _)| commit.body.mutations());
+        context
+            .withheld_values
+            .contains_any((self.shard.id, lab), mutations.map(|mutation| hash_value(mutation.value())))
+    }
+
     fn send_pages(&mut self, context: &mut Context, to: NodeId) {
         let missing_copy_count =
             self.descriptor().replicas.iter().filter(|replica| context.is_down(&replica.node)).count();
         while let Some(transfer) = self.exports.0.get_mut(&to)
-            && transfer.can_send_page(context, &to)
+            && transfer.can_send_page(context, self.shard.id, &to)
             && (context.exported_item_count < MAX_ITEMS_PER_PAGE
                 || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
         {
@@ -214,7 +222,7 @@ impl LocalShard {
                     let byte_count = page.byte_count();
                     transfer.unacknowledged_bytes.push_back(byte_count);
                     context.exported_item_count += page.items.len();
-                    if transfer.is_throttled {
+                    if transfer.has_values {
                         context.transfer_budget.record_page(to.lab, byte_count, missing_copy_count);
                     }
                     let is_last = page.is_last;

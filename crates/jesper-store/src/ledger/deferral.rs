@@ -22,6 +22,7 @@ const MAX_PREFETCH_LINKS: usize = 64;
 pub struct ReadTicket(Arc<Option<ShardId>>);
 
 /// What a prefetch does after a link.
+#[derive(Clone, Copy)]
 pub enum PrefetchStep {
     ReadPredecessor,
     ReadValue,
