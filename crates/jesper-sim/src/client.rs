@@ -228,8 +228,9 @@ impl Simulation {
         });
         self.history[index].end_index = self.history.len();
         self.history[index].outcome = Some(outcome);
+        self.call_end_times.insert(index, self.scheduler.now);
         self.check_version_uniqueness(index)?;
-        self.check_durability(index)
+        if self.config.recovers_sampled_writes { self.check_durability(index) } else { Ok(()) }
     }
 }
 

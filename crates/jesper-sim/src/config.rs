@@ -50,7 +50,7 @@ pub struct Config {
     pub site_count: Option<usize>,
     /// Whether placement knows those sites, and each client is in its lab's site.
     pub has_declared_sites: bool,
-    /// This many consecutive nodes of a lab share a machine. Each client has its own.
+    /// This many consecutive founding nodes of a lab share a machine. Each later node and each client has its own.
     pub nodes_per_machine: usize,
     /// The cores of each machine. With `None`, iterations take no time.
     pub core_count: Option<usize>,
@@ -58,6 +58,10 @@ pub struct Config {
     pub bytes_per_second: Option<u64>,
     pub queue_limits: QueueLimits,
     pub store: StoreConfig,
+    /// Whether a sample of the saved writes is recovered from copies of the disks, which is slow for large stores.
+    pub recovers_sampled_writes: bool,
+    /// The share of the random puts that have a large value.
+    pub large_value_probability: f64,
     /// This and the following fields are in microseconds.
     pub network_latency: u64,
     pub fsync_latency: u64,
@@ -91,6 +95,8 @@ impl Config {
             bytes_per_second: None,
             queue_limits: QueueLimits::DEFAULT,
             store: StoreConfig::for_simulation(),
+            recovers_sampled_writes: true,
+            large_value_probability: 0.0,
             network_latency: MILLISECOND,
             fsync_latency: MILLISECOND,
             mean_call_interval: 50 * MILLISECOND,

@@ -190,7 +190,7 @@ impl Simulation {
         let (output_usage, ()) = Usage::measure_signatures(|| {
             process.outputs.extend(std::iter::from_fn(|| process.event_loop.poll_output()))
         });
-        usage += output_usage;
+        usage = usage + output_usage;
         usage.iterations = 1;
         usage.frames = (input_count - process.inbox.len()) as u64;
         for output in &process.outputs {
@@ -198,7 +198,7 @@ impl Simulation {
             usage.fsyncs += u64::from(matches!(output, Output::WriteLog(_)));
         }
         usage.admission_rejections = process.counters().admission_rejections - rejection_count;
-        node.usage += usage;
+        node.usage = node.usage + usage;
         let until = machine.occupy_core(now, usage.estimate_cpu_time());
         process.state = State::Running { until };
         let is_immediate = process.core.next_timeout() <= clocks.monotonic;
@@ -229,10 +229,15 @@ impl Simulation {
         process.state = State::Waiting(match process.poll_wait(monotonic_time) {
             Wait::DiskWrite { deadline } => Wait::DiskWrite { deadline: to_scheduler_time(deadline) },
             Wait::Backlog { start_at } => Wait::Backlog { start_at: to_scheduler_time(start_at) },
-            Wait::Input { not_before, deadline } => Wait::Input {
-                not_before: not_before.map(to_scheduler_time),
-                deadline: to_scheduler_time(deadline),
-            },
+            Wait::Input { not_before, deadline } => {
+                if not_before.is_some() {
+                    self.statistics.increment("paced iterations");
+                }
+                Wait::Input {
+                    not_before: not_before.map(to_scheduler_time),
+                    deadline: to_scheduler_time(deadline),
+                }
+            }
             Wait::Exit => Wait::Exit,
         });
         let time = process.get_next_step_time();

@@ -11,6 +11,8 @@ mod forged_openings;
 mod forgery;
 mod iteration;
 mod liar;
+mod load;
+mod load_run;
 mod machine;
 mod mutation;
 mod network;
@@ -32,6 +34,7 @@ use jesper_types::fault_injection::{DISABLED_RULE, Rule, SIMULATES_SIGNATURES};
 use crate::{checkers::CheckResult, config::Config, simulation::Simulation};
 pub use crate::{
     checkers::{Property, Violation},
+    load_run::{LoadRun, MachineFault},
     scale::run_large_pool,
     scenarios::{OPEN_BUG_SCENARIOS, SCENARIOS, Scenario},
     statistics::Statistics,

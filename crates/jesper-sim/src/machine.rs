@@ -1,6 +1,9 @@
 //! Machines. The nodes of one machine share its cores, its network interface and its monotonic clock.
 
-use std::{ops::AddAssign, time::Duration};
+use std::{
+    ops::{Add, Sub},
+    time::Duration,
+};
 
 use jesper_event_loop::Meters;
 use jesper_types::{Timestamp, fault_injection::SIGNATURE_COUNTS};
@@ -17,8 +20,8 @@ const FRAME_US: u64 = 11;
 const SIGNATURE_US: u64 = 16;
 const VERIFICATION_US: u64 = 24;
 const FSYNC_US: u64 = 150;
-/// The core's estimate of its work covers the store and the tree, but only this fraction of their measured time.
-const WORK_FACTOR: u64 = 5;
+/// The core's estimate of its work covers the store and the tree, and is about half of their measured time.
+const WORK_FACTOR: u64 = 2;
 /// The monotonic time directly after a reboot. It is below every earlier reading.
 const BOOT_TIME: Timestamp = START_TIME / 2;
 
@@ -130,19 +133,35 @@ impl Usage {
             + self.fsyncs * FSYNC_US
             + self.work_us * WORK_FACTOR
     }
+
+    fn combine_fields(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self {
+            iterations: combine(self.iterations, other.iterations),
+            frames: combine(self.frames, other.frames),
+            packets: combine(self.packets, other.packets),
+            network_bytes: combine(self.network_bytes, other.network_bytes),
+            signatures: combine(self.signatures, other.signatures),
+            verifications: combine(self.verifications, other.verifications),
+            fsyncs: combine(self.fsyncs, other.fsyncs),
+            work_us: combine(self.work_us, other.work_us),
+            admission_rejections: combine(self.admission_rejections, other.admission_rejections),
+        }
+    }
 }
 
-impl AddAssign for Usage {
-    fn add_assign(&mut self, other: Self) {
-        self.iterations += other.iterations;
-        self.frames += other.frames;
-        self.packets += other.packets;
-        self.network_bytes += other.network_bytes;
-        self.signatures += other.signatures;
-        self.verifications += other.verifications;
-        self.fsyncs += other.fsyncs;
-        self.work_us += other.work_us;
-        self.admission_rejections += other.admission_rejections;
+impl Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine_fields(other, u64::add)
+    }
+}
+
+impl Sub for Usage {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine_fields(other, u64::sub)
     }
 }
 
@@ -172,6 +191,11 @@ impl Simulation {
         Vec::from_iter(
             (0..self.nodes.len()).filter(|&other| self.nodes[other].machine == self.nodes[index].machine),
         )
+    }
+
+    /// Multiplies the CPU times on the machine of node `index` by `slowdown`.
+    pub fn slow_down_machine(&mut self, index: usize, slowdown: u64) {
+        self.machines[self.nodes[index].machine].slowdown = slowdown;
     }
 
     /// Pauses every node on the machine of node `index`.

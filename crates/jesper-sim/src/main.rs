@@ -2,8 +2,10 @@
 
 use std::{num::NonZeroUsize, process::ExitCode};
 
-use clap::{Parser, builder::PossibleValuesParser};
-use jesper_sim::{OPEN_BUG_SCENARIOS, Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed};
+use clap::{Parser, Subcommand, builder::PossibleValuesParser};
+use jesper_sim::{
+    LoadRun, OPEN_BUG_SCENARIOS, Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed,
+};
 use jesper_types::fault_injection::{HAS_SWITCHES, Rule};
 use rayon::prelude::*;
 
@@ -34,6 +36,14 @@ struct Arguments {
     /// Runs 60 labs of this size instead, and reports each node's messages and peers.
     #[arg(long, conflicts_with_all = ["scenario", "count"])]
     nodes_per_lab: Option<NonZeroUsize>,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs the main job on machines with a CPU budget, and reports the latencies and the costs per update.
+    Load(LoadRun),
 }
 
 fn main() -> ExitCode {
@@ -66,6 +76,9 @@ fn run_selection(arguments: &Arguments, seed: u64) -> Vec<Option<Statistics>> {
     let report_result = |name: &str, result: Result<Statistics, Violation>| {
         result.inspect_err(|violation| println!("{name} seed {seed}: {violation}")).ok()
     };
+    if let Some(Command::Load(load_run)) = &arguments.command {
+        return vec![report_result("load", load_run.run(seed, options))];
+    }
     match (&arguments.scenario, arguments.nodes_per_lab) {
         (Some(name), _) => {
             let open_bugs = OPEN_BUG_SCENARIOS.iter().filter(|scenario| name == scenario.name);

@@ -67,9 +67,9 @@ impl Simulation {
         Ledger::format(Arc::new(disk.clone()), self.config.store.clone(), 0)
             .expect("a new disk has no faults");
         self.node_indexes.insert(id, index);
-        let previous = self.nodes.iter().rfind(|node| node.lab == lab);
-        let shared = previous.filter(|_| !key_index.is_multiple_of(self.config.nodes_per_machine));
-        let machine = shared.map(|node| node.machine).unwrap_or_else(|| self.add_machine());
+        let shares_machine = key_index < self.config.node_counts[lab]
+            && !key_index.is_multiple_of(self.config.nodes_per_machine);
+        let machine = if shares_machine { self.nodes[index - 1].machine } else { self.add_machine() };
         self.nodes.push(Node {
             id,
             lab,

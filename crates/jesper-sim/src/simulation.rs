@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use jesper_types::{
-    GeneratedPool, Key, LabId, Membership, NodeId, PoolSettings, RecordCounter, Timestamp, Verifier,
+    GeneratedLab, GeneratedPool, Key, LabId, Membership, NodeId, PoolSettings, RecordCounter, Timestamp,
+    Verifier,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,6 +52,8 @@ pub struct Simulation {
     pub client_clock_offset: i64,
     pub session_count: usize,
     pub history: Vec<Call>,
+    /// By the index in `history`.
+    pub call_end_times: BTreeMap<usize, Timestamp>,
     /// The counter of each `(owner, key, version)` that a call has returned.
     pub version_counters: BTreeMap<(LabId, Key, u64), RecordCounter>,
     pub statements: Statements,
@@ -69,7 +72,8 @@ impl Simulation {
         };
         let site_count = config.site_count.filter(|_| config.has_declared_sites).unwrap_or(0);
         let site_indexes = Vec::from_iter((0..site_count).cycle().take(config.node_counts.len()));
-        let pool = GeneratedPool::with_sites(config.seed, &config.node_counts, &site_indexes, settings);
+        let labs = (0..config.node_counts.len()).map(|index| generate_lab(&config, index)).collect();
+        let pool = GeneratedPool::from_labs(labs, &site_indexes, settings);
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(config.seed),
             scheduler: Scheduler::new(),
@@ -83,6 +87,7 @@ impl Simulation {
             client_clock_offset: 0,
             session_count: 0,
             history: Vec::new(),
+            call_end_times: BTreeMap::new(),
             version_counters: BTreeMap::new(),
             statements: Statements::default(),
             acceptance_requests: Vec::new(),
@@ -176,4 +181,14 @@ impl Simulation {
         }
         Ok(())
     }
+}
+
+/// The nodes of one machine have the host name of its first node.
+fn generate_lab(config: &Config, index: usize) -> GeneratedLab {
+    let mut lab = GeneratedLab::new(config.seed, index, config.node_counts[index]);
+    for nodes in lab.list.nodes.chunks_mut(config.nodes_per_machine) {
+        let host = nodes[0].address.rsplit_once(':').expect("an address has a port").0.to_owned();
+        nodes.iter_mut().zip(7400..).for_each(|(node, port)| node.address = format!("{host}:{port}"));
+    }
+    lab
 }

@@ -11,11 +11,13 @@ use rand::{Rng, seq::IndexedRandom};
 use crate::{
     checkers::CheckResult,
     client::{Action, Call, Read, Write},
-    config::Threat,
+    config::{Threat, choose_value},
     simulation::Simulation,
 };
 
 const NAMESPACE: &str = "data";
+/// Bulk commits, then bulk requests, then requests that a client can cancel in its send queue.
+const LARGE_VALUE_SIZES: [usize; 3] = [70_000, 140_000, 270_000];
 const TASK_COUNT: u32 = 2;
 const MAX_CALLS_PER_CLIENT: usize = 4;
 
@@ -51,13 +53,27 @@ impl Simulation {
         Write { key, operation, condition: Condition::Always, request_id, is_retry: false }
     }
 
+    /// As [`Self::create_put`], with a value of `byte_count` bytes, or at least those that make it unique.
+    pub fn create_sized_put(&mut self, key: Key, byte_count: usize) -> Write {
+        let mut write = self.create_put(key);
+        if let Operation::Put { value, .. } = &mut write.operation {
+            let mut bytes = value.to_vec();
+            bytes.resize(byte_count.max(bytes.len()), b'.');
+            *value = bytes.into();
+        }
+        write
+    }
+
     fn generate_key(&mut self) -> Key {
         create_key(self.rng.random_range(0..self.config.key_count))
     }
 
     fn generate_write(&mut self, owner: LabId) -> Write {
         let key = self.generate_key();
-        let put = self.create_put(key);
+        let probability = self.config.large_value_probability;
+        let is_large = probability > 0.0 && self.rng.random_bool(probability);
+        let byte_count = if is_large { choose_value(&mut self.rng, LARGE_VALUE_SIZES) } else { 0 };
+        let put = self.create_sized_put(key, byte_count);
         match self.rng.random_range(0..20) {
             0 | 1 => Write { operation: Operation::Delete, ..put },
             2 => Write { operation: Operation::Purge, ..put },

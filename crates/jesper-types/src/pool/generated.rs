@@ -38,18 +38,20 @@ impl GeneratedPool {
         site_indexes: &[usize],
         settings: PoolSettings,
     ) -> Self {
-        let labs: Vec<_> = node_counts
-            .iter()
-            .enumerate()
-            .map(|(index, &count)| GeneratedLab::new(seed, index, count))
-            .collect();
+        let labs =
+            node_counts.iter().enumerate().map(|(index, &count)| GeneratedLab::new(seed, index, count));
+        Self::from_labs(labs.collect(), site_indexes, settings)
+    }
+
+    /// As [`Self::with_sites`], for labs whose lists the caller may have edited.
+    pub fn from_labs(labs: Vec<GeneratedLab>, site_indexes: &[usize], settings: PoolSettings) -> Self {
         let lists = labs.iter().map(|lab| lab.list.clone()).collect();
         let lab_sites = labs
             .iter()
             .zip(site_indexes)
             .map(|(lab, index)| (lab.list.name.clone(), format!("site-{index}")));
-        let config = PoolConfig::found(lists, lab_sites.collect(), settings)
-            .expect("node_counts and settings are valid");
+        let config =
+            PoolConfig::found(lists, lab_sites.collect(), settings).expect("labs and settings are valid");
         Self { membership: Membership::new(&config), config, labs }
     }
 

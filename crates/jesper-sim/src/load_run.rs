@@ -1,0 +1,114 @@
+//! A run that measures the main job on a pool of a given size, in four sites that are 80 ms apart.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+
+use clap::builder::RangedU64ValueParser;
+use jesper_store::StoreConfig;
+use jesper_types::{Limits, REPLICA_COUNT};
+
+use crate::{
+    Options, Statistics,
+    checkers::CheckResult,
+    config::Config,
+    load::Load,
+    run_simulation,
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+};
+
+const KEYS_PER_SHARD: usize = 8;
+const WARMUP_DURATION: u64 = 15 * SECOND;
+const STALL_PERIOD: u64 = 4 * SECOND;
+const STALL_DURATION: u64 = 1500 * MILLISECOND;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadRun {
+    /// Updates per second over all owners, with Zipf shares. Half as many gets come on top.
+    #[arg(long, default_value = "1800")]
+    pub rate: NonZeroU64,
+    #[arg(long, default_value_t = 24, value_parser = RangedU64ValueParser::<usize>::new().range(REPLICA_COUNT as u64 + 1..))]
+    pub labs: usize,
+    #[arg(long, default_value = "3")]
+    pub nodes_per_lab: NonZeroUsize,
+    #[arg(long, default_value = "3")]
+    pub nodes_per_machine: NonZeroUsize,
+    /// The CPU cores of each machine.
+    #[arg(long, default_value = "1")]
+    pub cores: NonZeroUsize,
+    /// The bandwidth of each machine in each direction, in Mbit/s.
+    #[arg(long, default_value = "10000")]
+    pub bandwidth: NonZeroU64,
+    /// The measured simulated time, after 15 s of warm-up.
+    #[arg(long, default_value = "8")]
+    pub seconds: NonZeroU64,
+    /// A fault of each lab's first machine during the measurement.
+    #[arg(long)]
+    pub fault: Option<MachineFault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum MachineFault {
+    /// It runs at a third of its speed.
+    Slow,
+    /// It stalls for 1.5 s of every 4 s.
+    Stall,
+}
+
+impl LoadRun {
+    /// Prints the latencies and costs, and then checks every answer.
+    pub fn run(&self, seed: u64, options: Options) -> CheckResult<Statistics> {
+        run_simulation(self.create_config(seed), options, |simulation| {
+            simulation.network.has_exact_timing = true;
+            let mut load = Load::new(simulation, self.rate.get());
+            load.run_for(simulation, WARMUP_DURATION)?;
+            load.take_report(simulation)?;
+            let first_nodes = Vec::from_iter((0..simulation.nodes.len()).step_by(self.nodes_per_lab.get()));
+            let duration = self.seconds.get() * SECOND;
+            if self.fault == Some(MachineFault::Stall) {
+                load.run_with_stalls(simulation, &first_nodes, duration)?;
+            } else {
+                let slowdown = if self.fault == Some(MachineFault::Slow) { 3 } else { 1 };
+                first_nodes.iter().for_each(|&index| simulation.slow_down_machine(index, slowdown));
+                load.run_for(simulation, duration)?;
+            }
+            println!("{}", load.take_report(simulation)?);
+            simulation.finish_run()
+        })
+    }
+
+    fn create_config(&self, seed: u64) -> Config {
+        let nodes_per_lab = self.nodes_per_lab.get();
+        Config {
+            node_counts: vec![nodes_per_lab; self.labs],
+            owner_count: self.labs,
+            key_count: KEYS_PER_SHARD * nodes_per_lab,
+            limits: Limits { split_record_count: KEYS_PER_SHARD as u64, ..Limits::default() },
+            site_count: Some(4),
+            has_declared_sites: true,
+            nodes_per_machine: self.nodes_per_machine.get(),
+            core_count: Some(self.cores.get()),
+            bytes_per_second: Some(self.bandwidth.get() * 125_000),
+            store: StoreConfig::default(),
+            recovers_sampled_writes: false,
+            network_latency: 40 * MILLISECOND,
+            ..Config::new_fault_free(seed)
+        }
+    }
+}
+
+impl Load {
+    /// Runs for `duration`, while the machines of `nodes` stall in turn for 1.5 s of every 4 s.
+    pub fn run_with_stalls(
+        &mut self,
+        simulation: &mut Simulation,
+        nodes: &[usize],
+        duration: u64,
+    ) -> CheckResult {
+        let (end, interval) = (simulation.scheduler.now + duration, STALL_PERIOD / nodes.len() as u64);
+        for &index in nodes.iter().cycle().take(duration.div_ceil(interval) as usize) {
+            simulation.stall_machine(index, STALL_DURATION);
+            self.run_for(simulation, interval.min(end - simulation.scheduler.now))?;
+        }
+        Ok(())
+    }
+}
