@@ -14,7 +14,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from emulated_link import CLIENT_NAMESPACE, POOL_ADDRESS, POOL_NAMESPACE, Link, create_link, run_in_namespace
+from emulated_link import CLIENT_NAMESPACE, POOL_ADDRESS, POOL_NAMESPACE, Link, create_link
+from network_namespaces import run_in_namespace
 
 MIB = 1 << 20
 

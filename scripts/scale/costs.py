@@ -6,6 +6,7 @@ from typing import Any
 Json = dict[str, Any]
 # One machine's samples at the start and at the end of a phase.
 Interval = tuple[Json, Json]
+REFUSAL_PREFIX = "refused_requests_total:"
 
 
 def compute_costs(intervals: list[Interval], update_count: int, interface: str | None) -> dict[str, float]:
@@ -20,6 +21,8 @@ def compute_costs(intervals: list[Interval], update_count: int, interface: str |
     return {
         "packets/update": packet_count / (update_count or math.nan),
         "CPU us/update": 1e6 * sum_increases(intervals, "cpu_seconds") / (update_count or math.nan),
+        "iterations/update": sum_increases(intervals, "core_rounds_total") / (update_count or math.nan),
+        "fsyncs/update": sum_increases(intervals, "disk_write_seconds_count") / (update_count or math.nan),
         "updates/commit": sum_increases(intervals, "saved_updates_total") / (commit_count or math.nan),
         "seals": sum_increases(intervals, "certified_seals_total"),
         "terms": sum_increases(intervals, "started_terms_total"),
@@ -27,6 +30,25 @@ def compute_costs(intervals: list[Interval], update_count: int, interface: str |
         "new pairs": count_pairs(intervals, "new_peers"),
         "new connections": count_pairs(intervals, "new_connections"),
     }
+
+
+def count_refusals(intervals: list[Interval]) -> dict[str, int]:
+    """Returns the refused and redirected requests by kind."""
+    names = {name for _, last in intervals for node in last["nodes"].values() for name in node}
+    counts = {name: int(sum_increases(intervals, name)) for name in sorted(names) if name.startswith(REFUSAL_PREFIX)}
+    return {name.removeprefix(REFUSAL_PREFIX): count for name, count in counts.items() if count}
+
+
+def compute_cpu_shares(first: Json, last: Json) -> dict[str, float]:
+    """Returns the share of one machine's time in each state of /proc/stat."""
+    core_seconds = (last["time"] - first["time"]) * last["core_count"] or math.nan
+    return {state: (time - first["cpu_seconds"][state]) / core_seconds for state, time in last["cpu_seconds"].items()}
+
+
+def compute_cpu_percent(first: Json, last: Json) -> float:
+    """Time that the hypervisor withholds counts as busy."""
+    shares = compute_cpu_shares(first, last)
+    return 100 * (1 - shares["idle"] - shares["iowait"])
 
 
 def sum_increases(intervals: list[Interval], counter: str) -> float:

@@ -5,6 +5,7 @@ the tallies. Both record their resource use at the start of every phase.
 """
 
 import argparse
+import fnmatch
 import json
 import lzma
 import os
@@ -14,18 +15,17 @@ import signal
 import subprocess
 import threading
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from joint_check import JointCheck
 from peers import PeerSampler
+from resources import count_packets, read_cpu_seconds, sample_node
+from throttle import throttle_processes
 
 BENCH_STEPS = {"split", "preload", "connect", "run"}
-MACHINE_STEPS = {"kill", "kill-labs", "restart", "count", "sample"}
-METRICS_TIMEOUT_SECONDS = 1
+MACHINE_STEPS = {"kill", "kill-labs", "restart", "throttle", "count", "sample"}
 COUNT_ATTEMPTS = 3
 COUNT_TIMEOUT = "60s"
 REPORT_POLL_SECONDS = 1
@@ -162,6 +162,10 @@ class Machine:
             if node["pid"] is not None and is_killed(node, phase):
                 os.kill(node["pid"], signal.SIGKILL)
                 node["pid"] = None
+        if phase.step == "throttle" and any(fnmatch.fnmatch(node["node"], phase.options[0]) for node in self.nodes):
+            stop_seconds, run_seconds, duration_seconds = map(float, phase.options[1:])
+            pids = [node["pid"] for node in self.nodes if node["pid"] is not None]
+            throttle_processes(pids, stop_seconds, run_seconds, duration_seconds)
         if phase.step == "count" and not self.is_server:
             labs = sorted(self.arguments.directory.glob("lab-*"))
             labs = labs[-1:] if "--recount" in phase.options else labs
@@ -171,15 +175,12 @@ class Machine:
             self.write_result(f"count-{phase.name}", list(counts))
 
     def sample_resources(self) -> Json:
-        ticks_per_second = os.sysconf("SC_CLK_TCK") * os.sysconf("SC_NPROCESSORS_ONLN")
-        _, _, _, idle, io_wait, _, _, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-        interfaces = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
         return {
             "host": self.hosts[self.arguments.index],
             "time": time.time(),
-            "idle_seconds": (idle + io_wait) / ticks_per_second,
-            "steal_seconds": steal / ticks_per_second,
-            "packets": {fields[0].rstrip(":"): int(fields[2]) + int(fields[10]) for fields in interfaces},
+            "core_count": len(os.sched_getaffinity(0)),
+            "cpu_seconds": read_cpu_seconds(),
+            "packets": count_packets(),
             "nodes": {node["node"]: sample_node(node) for node in self.nodes},
             **self.peer_sampler.sample_peers(),
         }
@@ -212,21 +213,6 @@ def is_killed(node: Json, phase: Phase) -> bool:
     if phase.step == "kill":
         return random.Random(phase.name + node["node"]).random() < float(phase.options[0])
     return phase.step == "kill-labs" and node["lab"] in phase.options
-
-
-def sample_node(node: Json) -> dict[str, float]:
-    """Returns the CPU time and memory of a running node, and its unlabelled metrics if it answers."""
-    sample: dict[str, float] = {}
-    with suppress(OSError):
-        fields = Path(f"/proc/{node['pid']}/stat").read_text().split()
-        sample["pid"] = node["pid"]
-        sample["cpu_seconds"] = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
-        sample["resident_bytes"] = int(fields[23]) * os.sysconf("SC_PAGE_SIZE")
-        url = f"http://{node['metrics_address']}/metrics"
-        with urllib.request.urlopen(url, timeout=METRICS_TIMEOUT_SECONDS) as response:
-            metrics = re.findall(r"^jesper_(\w+) (\S+)$", response.read().decode(), re.MULTILINE)
-        sample |= {name: float(value) for name, value in metrics}
-    return sample
 
 
 def fetch_count(lab_directory: Path, options: list[str]) -> Json:

@@ -10,7 +10,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-from costs import Interval, Json, compute_costs
+from costs import Interval, Json, compute_costs, compute_cpu_percent, count_refusals
+from time_use import print_finish_times, print_owners, print_time_use
 
 TARGET_P99_US = 250_000
 WINDOW_SECONDS = 20
@@ -47,11 +48,17 @@ def main() -> None:
         print(f"== {sample['phase']}")
         if parts:
             print_report(report, len(parts))
+            if sample["step"] != "run":
+                print_finish_times(parts)
         counts = load_results(arguments.directory, f"count-{sample['phase']}")
         print_counts([count for part in counts for count in part], sample["time"])
         if seconds:
             print_resources(intervals)
             print(" ", ", ".join(f"{value} {name}" for name, value in costs.items() if value != "nan"))
+            print(f"  refusals by kind: {count_refusals(intervals)}")
+            print_time_use(intervals)
+        if seconds and update_counts:
+            print_owners(report, intervals)
     if arguments.brief and rows:
         print_table(rows)
     print_checks(arguments.directory)
@@ -166,9 +173,8 @@ def print_report(report: Json, part_count: int) -> None:
     if len(p99s := compute_window_p99s(report)) > 1:
         print(f"  put p99 per {WINDOW_SECONDS} s in ms:", *(p99 // 1000 for p99 in p99s))
     if owners := {int(owner): distribution["p99_us"] for owner, distribution in report["owners"].items()}:
-        slowest = {owner: owners[owner] // 1000 for owner in sorted(owners, key=lambda owner: -owners[owner])[:6]}
         passed_count = sum(p99 <= TARGET_P99_US for p99 in owners.values())
-        print(f"  {passed_count} of {len(owners)} owners within the p99 target; slowest in ms: {slowest}")
+        print(f"  {passed_count} of {len(owners)} owners within the p99 target")
 
 
 def print_counts(counts: list[Json], started_at: float) -> None:
@@ -205,11 +211,6 @@ def print_resources(intervals: list[Interval]) -> None:
 
 def compute_imbalance(values: list[float]) -> float:
     return max(values) * len(values) / sum(values) if sum(values) else math.nan
-
-
-def compute_cpu_percent(first: Json, last: Json) -> float:
-    seconds = last["time"] - first["time"] or math.nan
-    return 100 - 100 * float((last["idle_seconds"] - first["idle_seconds"]) / seconds)
 
 
 def format_spread(values: Iterable[float]) -> str:

@@ -150,7 +150,7 @@ impl PoolExecutor {
 
     fn has_quorum(&self, line: &TraceLine) -> Option<bool> {
         let owner = self.pool.get_client(line.get_owner()).ok()?.lab();
-        self.pool.outage.has_quorum(self.pool.get_observer(), owner, line)
+        self.pool.outage.has_quorum(self.pool.get_thread_client(line.lab).ok()?.records(), owner, line)
     }
 
     fn get_session(&self, line: &TraceLine) -> Result<Arc<Client>> {

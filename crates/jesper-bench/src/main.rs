@@ -12,6 +12,7 @@ mod overlap;
 mod phases;
 mod pool;
 mod presplit;
+mod relay;
 mod report;
 mod resources;
 mod run;
@@ -77,6 +78,9 @@ enum Command {
     },
     /// Run a node that lies, instead of `jesper node run`
     Lie(liar::Arguments),
+    /// Relay packets between emulated machines, for benchmarks/wide_area.py
+    #[command(hide = true)]
+    Relay(relay::Arguments),
     /// Merge the reports of the parts of one run
     Merge {
         #[arg(required = true, value_name = "REPORT")]
@@ -147,6 +151,7 @@ async fn run_command(command: Command, json: bool) -> Result<()> {
             require_no_violations(&violations)
         }
         Command::Lie(arguments) => liar::run_lying_node(arguments),
+        Command::Relay(arguments) => relay::run_relay(arguments),
         Command::Merge { reports } => {
             let mut merged = Report::default();
             for path in reports {

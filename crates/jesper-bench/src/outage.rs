@@ -1,4 +1,5 @@
-//! Predicts from the placement which operations an outage makes impossible. It uses no node's or client's verdict.
+//! Predicts from the placement and the last known writer which operations an outage makes impossible.
+//! It uses no node's or client's verdict.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,24 +28,29 @@ impl Outage {
     pub fn has_quorum(&self, client: &RecordClient, owner: LabId, line: &TraceLine) -> Option<bool> {
         let down_nodes = Some(self.0.read()).filter(|nodes| !nodes.is_empty())?;
         let (namespace, name) = line.get_key()?;
-        let shard = client.find_known_shard(owner, &Key::new(namespace, name).ok()?)?;
-        Some(has_quorum(&client.get_membership(), &shard.descriptor, &down_nodes, line.is_update()))
+        let key = Key::new(namespace, name).ok()?;
+        let (shard, writer) = (client.find_known_shard(owner, &key)?, client.find_known_writer(owner, &key));
+        Some(has_quorum(&client.get_membership(), &shard.descriptor, writer, &down_nodes, line.is_update()))
     }
 
-    /// Returns how many of `shards` cannot save an update while `down_nodes` are down.
+    /// Returns how many of `shards` cannot save an update while `down_nodes` are down, if their preferred writers write them.
     pub fn count_unwritable_shards(
         membership: &Membership,
         shards: &[Arc<Shard>],
         down_nodes: &[NodeId],
     ) -> usize {
         let down_nodes = down_nodes.iter().copied().collect();
-        shards.iter().filter(|shard| !has_quorum(membership, &shard.descriptor, &down_nodes, true)).count()
+        shards
+            .iter()
+            .filter(|shard| !has_quorum(membership, &shard.descriptor, None, &down_nodes, true))
+            .count()
     }
 }
 
 fn has_quorum(
     membership: &Membership,
     descriptor: &Descriptor,
+    known_writer: Option<NodeId>,
     down_nodes: &BTreeSet<NodeId>,
     is_update: bool,
 ) -> bool {
@@ -54,7 +60,8 @@ fn has_quorum(
         return !is_update || membership.list_lab_nodes(&descriptor.owner).iter().any(is_up);
     }
     // Three replicas cannot replace a writer that is down.
-    replica_count + 1 == QUORUM_SIZE && membership.list_writers(descriptor).first().is_some_and(is_up)
+    let writer = known_writer.or_else(|| membership.list_writers(descriptor).first().copied());
+    replica_count + 1 == QUORUM_SIZE && writer.as_ref().is_some_and(is_up)
 }
 
 #[cfg(test)]
@@ -77,9 +84,15 @@ mod tests {
             let replicas = descriptor.replicas[..down_replica_count].iter().map(|replica| replica.node);
             let writers = membership.list_writers(descriptor).into_iter().take(down_writer_count);
             let down_nodes = replicas.chain(writers).collect();
-            let actual =
-                [false, true].map(|is_update| has_quorum(&membership, descriptor, &down_nodes, is_update));
+            let actual = [false, true]
+                .map(|is_update| has_quorum(&membership, descriptor, None, &down_nodes, is_update));
             assert_eq!(actual, expected);
         }
+        let writers = membership.list_writers(descriptor);
+        let down_nodes =
+            BTreeSet::from([descriptor.replicas[0].node, descriptor.replicas[1].node, writers[1]]);
+        let actual =
+            [0, 1].map(|index| has_quorum(&membership, descriptor, Some(writers[index]), &down_nodes, true));
+        assert_eq!(actual, [true, false]);
     }
 }

@@ -15,8 +15,9 @@ use jesper_event_loop::LoopCounters;
 use jesper_net::Statistics;
 use jesper_store::StoreStatistics;
 use jesper_types::status::{NodeStatus, ShardRole, ShardStatus, SuspicionReason};
-use jesper_types::wire::Response;
+use jesper_types::wire::{Refusal, Response};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -37,6 +38,7 @@ pub struct Metrics {
     pub disk_read_seconds: Histogram,
     save_seconds: Histogram,
     read_seconds: Histogram,
+    refused_requests: Family<[(&'static str, &'static str); 1], Counter>,
     busy_seconds: Counter<f64, AtomicU64>,
 }
 
@@ -48,6 +50,7 @@ impl Metrics {
             disk_read_seconds: create_histogram(),
             save_seconds: create_histogram(),
             read_seconds: create_histogram(),
+            refused_requests: Family::default(),
             busy_seconds: Counter::default(),
         }
     }
@@ -60,6 +63,9 @@ impl Metrics {
         match response {
             Response::Saved(_) => self.save_seconds.observe(latency_us as f64 / 1e6),
             Response::Page(_) => self.read_seconds.observe(latency_us as f64 / 1e6),
+            Response::Refused(refusal) => {
+                _ = self.refused_requests.get_or_create(&[("kind", get_refusal_kind(refusal))]).inc()
+            }
             _ => {}
         }
     }
@@ -111,6 +117,7 @@ impl Metrics {
             "Iterations of the event loop",
             ConstCounter::new(counters.iterations),
         );
+        registry.register("refused_requests", "Requests refused or redirected", own.refused_requests);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
         for (name, help, value) in
             list_counters(status, &endpoints).into_iter().chain(list_store_counters(store))
@@ -163,6 +170,23 @@ async fn build_response(
     Ok(response)
 }
 
+fn get_refusal_kind(refusal: &Refusal) -> &'static str {
+    match refusal {
+        Refusal::Moved(_) => "moved",
+        Refusal::NotWriter { .. } => "not_writer",
+        Refusal::UnknownShard => "unknown_shard",
+        Refusal::CatchingUp => "catching_up",
+        Refusal::Unavailable(_) => "unavailable",
+        Refusal::OutcomeUnknown(_) => "outcome_unknown",
+        Refusal::Overloaded { .. } => "overloaded",
+        Refusal::DiskFull => "disk_full",
+        Refusal::Forked(_) => "forked",
+        Refusal::QuotaExceeded(_) => "quota_exceeded",
+        Refusal::PermissionDenied(_) => "permission_denied",
+        Refusal::Invalid(_) => "invalid",
+    }
+}
+
 /// A metric's name, help text and value.
 type Sample = (&'static str, &'static str, u64);
 
@@ -175,7 +199,6 @@ fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
         ("replayed_commits", "Commits accepted as a replica", counters.replayed_commits),
         ("rejected_commits", "Commits rejected as a replica", counters.rejected_commits),
         ("served_reads", "Pages served", counters.served_reads),
-        ("refused_requests", "Requests refused or redirected", counters.refused_requests),
         ("started_terms", "Terms started as a writer", counters.started_terms),
         ("certified_seals", "Splits and replica changes certified", counters.certified_seals),
         ("transferred_bytes", "Bytes of catch-up and repair", counters.transferred_bytes),

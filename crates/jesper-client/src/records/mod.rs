@@ -43,7 +43,7 @@ use std::{
 };
 
 use jesper_types::{
-    ClientConfig, Directory, Key, LabId, Membership, Shard, ShardId, Succession, Timestamp, Verifier,
+    ClientConfig, Directory, Key, LabId, Membership, NodeId, Shard, ShardId, Succession, Timestamp, Verifier,
 };
 
 pub(crate) use ages::AgeVerifier;
@@ -154,6 +154,11 @@ impl<E: Environment> RecordClient<E> {
     /// Returns the newest shard for `key` that this client knows, without a request.
     pub fn find_known_shard(&self, owner: LabId, key: &Key) -> Option<Arc<Shard>> {
         self.view().read_directory(|directory| directory.find_shard(&owner, key.as_bytes()))
+    }
+
+    /// Returns the signer of the latest head that this client has verified in the shard of `key`.
+    pub fn find_known_writer(&self, owner: LabId, key: &Key) -> Option<NodeId> {
+        Some(self.view().find_route(&owner, key.as_bytes())?.heads.get_latest()?.signer.node)
     }
 
     /// Returns the successions from the owner's first shard to `shard`.
