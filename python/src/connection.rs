@@ -10,7 +10,7 @@ use jesper_client::{
 };
 use jesper_local_files::output_file::write_proof_file;
 use jesper_types::wire::Condition;
-use jesper_types::{KeyRange, LabId};
+use jesper_types::{KeyRange, LabId, hash_object};
 
 use crate::arguments::{Slice, create_exclusion_error, define_arguments};
 use crate::batch::{Limiter, StartOrder};
@@ -143,17 +143,26 @@ impl Connection {
         }
     }
 
-    pub async fn get_info(&self, address: Address, snapshot: Option<String>) -> Result<ObjectInfo> {
+    pub async fn read_info(
+        &self,
+        address: Address,
+        snapshot: Option<String>,
+    ) -> Result<jesper_client::ObjectInfo> {
         let (owner, key) = (self.resolve_owner(Some(&address.owner)).await?, address.key);
-        let info = match snapshot {
+        Ok(match snapshot {
             None => self.client.get_info(owner, &key).await?,
             Some(name) => {
                 let snapshot = self.open_snapshot(owner, &name).await?;
                 let info = snapshot.list(KeyRange::point(key.as_bytes())).try_next().await?;
                 info.ok_or(ObjectError::from_missing_state(key, MissingState::Absent, 0))?
             }
-        };
-        Ok(self.describe_object(info).await)
+        })
+    }
+
+    /// Names one version in one pool. The header commits to the value, so the name never denotes other bytes.
+    pub fn compute_value_id(&self, info: &jesper_client::ObjectInfo) -> String {
+        let pool_id = self.client.records().get_membership().pool_id();
+        hex::encode(hash_object("jesper.python.value", &(pool_id, info.owner, &info.header)))
     }
 
     /// Returns the versions from `min_version` on, oldest first.

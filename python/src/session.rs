@@ -217,7 +217,14 @@ impl Session {
 
     fn stat(&self, address: AddressArgument, snapshot: Option<String>) -> Result<Operation> {
         self.create_limited_operation(ValueSize::Known(0), async move |connection| {
-            connection.get_info(address.0, snapshot).await
+            Ok(connection.describe_object(connection.read_info(address.0, snapshot).await?).await)
+        })
+    }
+
+    /// Returns the `value_id` of the reader that `open_reader` would return, without reading the value.
+    fn read_value_id(&self, address: AddressArgument, snapshot: Option<String>) -> Result<Operation> {
+        self.create_limited_operation(ValueSize::Known(0), async move |connection| {
+            Ok(connection.compute_value_id(&connection.read_info(address.0, snapshot).await?))
         })
     }
 

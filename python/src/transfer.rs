@@ -65,6 +65,11 @@ impl Reader {
         Extended(self.info.clone(), ReadInfo { is_stale: self.is_stale })
     }
 
+    #[getter]
+    fn get_value_id(&self) -> Result<String> {
+        Ok(self.connection.get()?.compute_value_id(&self.object.get()?.info))
+    }
+
     fn read_range(&self, start: u64, end: u64) -> Result<Operation> {
         let object = self.object.get()?.clone();
         Ok(Operation::new(async move { Ok(Pieces(object.stream_range(start..end).try_collect().await?)) }))

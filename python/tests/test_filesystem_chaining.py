@@ -59,14 +59,13 @@ def cache(request, tmp_path):
 
 def test_a_cache_omits_only_missing_files(cache, client, root, paused_pool):
     target = fsspec.filesystem("jesper", config=paused_pool.client_config, timeout=0.2)
-    paused = fsspec.filesystem(type(cache).protocol, fs=target)
+    paused = fsspec.filesystem(cache.protocol, fs=target)
     with pytest.raises(jesper.UnavailableError):
         paused.cat(["lab-00:raw/data/a"], on_error="omit")
     with pytest.raises(jesper.UnavailableError):
         paused.get_mapper("lab-00:raw/data").getitems(["a"], on_error="omit")
-    if type(cache).protocol == "filecache":
-        client.put(f"{root}/a", b"1")
-        assert cache.cat([f"{root}/a", f"{root}/b"], on_error="omit") == {f"{root}/a": b"1"}
+    client.put(f"{root}/a", b"1")
+    assert cache.cat([f"{root}/a", f"{root}/b"], on_error="omit") == {f"{root}/a": b"1"}
 
 
 def test_a_compressed_file_behind_a_cache_is_saved(cache, client, root):
@@ -81,7 +80,7 @@ def test_a_failed_write_changes_neither_the_value_nor_its_cached_copy(cache, cli
     assert cache.cat(path) == b"old"
     with pytest.raises(FileExistsError):
         cache.open(path, "xb")
-    with pytest.raises(KeyError), fsspec.open_files([f"{type(cache).protocol}::jesper://{path}"], "wb") as files:
+    with pytest.raises(KeyError), fsspec.open_files([f"{cache.protocol}::jesper://{path}"], "wb") as files:
         files[0].write(b"partial")
         raise KeyError
     with contextlib.suppress(TypeError):
@@ -96,7 +95,7 @@ def test_a_file_behind_a_cache_can_seek_and_append(cache, client, root):
             file.seek(0)
             file.write(value)
         assert client.get(path).value == cache.cat(path) == expected
-    with fsspec.open_files([f"{type(cache).protocol}::jesper://{path}"], "w", jesper={"timeout": 60}) as files:
+    with fsspec.open_files([f"{cache.protocol}::jesper://{path}"], "w", jesper={"timeout": 60}) as files:
         files[0].write("new")
     assert client.get(path).value == b"new"
 
@@ -112,21 +111,16 @@ def test_a_transaction_behind_a_cache_saves_only_finished_files(cache, client, r
 
 
 @pytest.mark.parametrize("is_target", [False, True])
-def test_a_transaction_behind_a_cache_continues_its_own_writes(cache, client, root, is_target):
+def test_a_transaction_refuses_to_continue_its_pending_file(cache, client, root, is_target):
     path = f"{root}/a"
     client.put(path, b"old")
     with (cache.fs if is_target else cache).transaction:
-        for mode, value, expected in [("wb", b"1", b"1"), ("ab", b"2", b"12"), ("r+b", b"3", b"32")]:
-            with contextlib.suppress(KeyError), cache.open(path, "wb"):
-                raise KeyError
-            assert cache.exists(path)
-            with cache.open(path, mode) as file:
-                file.write(value)
-            with cache.open(path) as file:
-                assert file.read() == cache.cat(path) == expected
-            assert cache.info(path)["size"] == len(expected)
+        write_file(cache, path, b"n", "r+b")
+        for mode in ["ab", "r+b", "rb"]:
+            with pytest.raises(jesper.InvalidArgumentError, match="only at its end"):
+                cache.open(path, mode)
         assert client.get(path).value == b"old"
-    assert client.get(path).value == cache.cat(path) == b"32"
+    assert client.get(path).value == cache.cat(path) == b"nld"
 
 
 def test_a_replaced_local_file_is_saved(cache, client, root, tmp_path):
@@ -136,14 +130,25 @@ def test_a_replaced_local_file_is_saved(cache, client, root, tmp_path):
     assert client.get(f"{root}/a").value == b"new"
 
 
-def test_an_overlapping_append_is_refused(cache, client, root):
-    with cache.open(f"{root}/a", "ab") as file:
-        file.write(b"1")
-        with pytest.raises(jesper.InvalidArgumentError, match="unsaved"):
-            cache.open(f"{root}/a", "ab")
-    with cache.open(f"{root}/a", "ab") as second_file:
-        second_file.write(b"2")
-    assert client.get(f"{root}/a").value == b"12"
+@pytest.mark.parametrize("initial_value", [b"", b"0"])
+def test_an_overlapping_append_is_refused(cache, client, root, initial_value):
+    if initial_value:
+        client.put(f"{root}/a", initial_value)
+    with pytest.raises(jesper.ConflictError), cache.open(f"{root}/a", "ab") as file:
+        file.write(b"lost")
+        write_file(cache, f"{root}/a".replace(":", "/"), b"1", "ab")
+    write_file(cache, f"{root}/a", b"2", "ab")
+    assert client.get(f"{root}/a").value == initial_value + b"12"
+    assert os.listdir(cache.storage[-1]) == []
+
+
+def test_an_append_follows_a_deletion(cache, client, root):
+    client.put(f"{root}/a", b"old")
+    client.delete(f"{root}/a")
+    with pytest.raises(FileNotFoundError):
+        cache.open(f"{root}/a", "r+b")
+    write_file(cache, f"{root}/a", b"new", "ab")
+    assert client.get(f"{root}/a").value == b"new"
 
 
 @pytest.mark.parametrize(("mode", "value"), [("w", "new"), ("wb", b"new")])
@@ -166,59 +171,46 @@ def write_file(filesystem, path, value, mode="wb", **options):
         file.write(value)
 
 
-@pytest.mark.parametrize("protocol", ["simplecache", "filecache", "blockcache"])
 @pytest.mark.parametrize("name", ["existing", "new"])
-def test_no_change_precedes_an_earlier_write_of_a_cache_transaction(root, tmp_path, protocol, name):
-    cache = fsspec.filesystem(protocol, fs=fsspec.filesystem("jesper", timeout=60))
+def test_no_change_precedes_an_earlier_write_of_a_cache_transaction(cache, root, tmp_path, name):
     path, other_path, source = f"{root}/data/{name}", f"{root}/other", tmp_path / "source"
     values = {f"{root}/data/existing": b"old", other_path: b"other"}
-    cache.fs.pipe(values)
     source.write_bytes(b"source")
-    calls = [
+    refused_calls = [
         lambda: cache.mv(path, other_path),
-        lambda: cache.mv(other_path, path),
         lambda: cache.cp(path, other_path),
-        lambda: cache.cp(other_path, path),
         lambda: cache.cp(f"{root}/data", f"{root}/copy", recursive=True),
         lambda: cache.mv(f"{root}/data/*", f"{root}/copy/"),
-        lambda: cache.put(str(source), path),
-        lambda: cache.write_text(path, "text"),
-        lambda: cache.fs.pipe(path.replace(":", "/"), b"direct"),
-        lambda: cache.rm(path),
-        lambda: cache.rm(path, recursive=True),
         lambda: cache.rm(f"{root}/data/*"),
         lambda: cache.rm(f"{root}/data", recursive=True),
     ]
-    with cache.transaction:
-        write_file(cache, path, b"draft")
-        write_file(cache, path, b"final")
-        for call in calls:
-            with pytest.raises(jesper.InvalidArgumentError, match="only at its end"):
-                call()
-        cache.cp(other_path, f"{root}/unrelated")
-        cache.rm(f"{root}/unrelated")
-    assert cache.fs.cat(root, recursive=True) == values | {path: b"final"}
-    cache.rm(path)
+    for change_file, expected in [
+        (lambda: None, b"draft"),
+        (lambda: cache.cp(other_path, path), b"other"),
+        (lambda: cache.put(str(source), path), b"source"),
+        (lambda: cache.write_text(path, "text"), b"text"),
+        (lambda: cache.fs.pipe(path.replace(":", "/"), b"direct"), b"direct"),
+        (lambda: cache.rm(path), None),
+    ]:
+        cache.fs.pipe(values)
+        with cache.transaction:
+            write_file(cache, path, b"draft")
+            for call in refused_calls:
+                with pytest.raises(jesper.InvalidArgumentError, match="only at its end"):
+                    call()
+            change_file()
+        expected_values = {name: value for name, value in (values | {path: expected}).items() if value}
+        assert cache.fs.cat(root, recursive=True) == expected_values
 
 
-@pytest.mark.parametrize(("protocol", "is_target"), [("filecache", False), ("filecache", True), ("simplecache", True)])
-def test_the_reads_of_a_cache_see_its_pending_files(client, root, tmp_path, protocol, is_target):
-    cache = fsspec.filesystem(protocol, fs=fsspec.filesystem("jesper", timeout=60))
-    first_path, second_path = f"{root}/data/a", f"{root}/data/nested/b"
-    client.put(first_path, b"previous")
-    with (cache.fs if is_target else cache).transaction:
-        write_file(cache, first_path, b"1")
-        write_file(cache, second_path, b"22")
-        assert cache.read_text(first_path) == "1"
-        assert cache.sizes([first_path, second_path]) == [1, 2]
-        assert cache.isdir(f"{root}/data/nested")
-        assert cache.ls(f"{root}/data", detail=False) == [first_path, f"{root}/data/nested"]
-        assert cache.find(root) == [first_path, second_path]
-        assert cache.glob(f"{root}/data/n*/*") == [second_path]
-        assert [names for _, _, names in cache.walk(root)] == [[], ["a"], ["b"]]
-        cache.get(f"{root}/data", str(tmp_path / "output"), recursive=True)
-        assert [(tmp_path / "output" / name).read_text() for name in ["a", "nested/b"]] == ["1", "22"]
-        assert cache.fs.cat(root, recursive=True) == {first_path: b"previous"}
+def test_a_failed_cache_transaction_changes_nothing(cache, root):
+    cache.pipe(values := {f"{root}/{key}": b"old" for key in "abc"})
+    with pytest.raises(KeyError), cache.transaction:
+        write_file(cache, f"{root}/a", b"new", "r+b")
+        cache.pipe(f"{root}/b", b"new")
+        cache.mv(f"{root}/c", f"{root}/d")
+        raise KeyError
+    assert cache.fs.cat(root, recursive=True) == values
 
 
 def test_a_cache_transaction_is_a_part_of_an_enclosing_one(cache, client, root):
@@ -285,65 +277,3 @@ def test_only_a_modified_file_behind_a_cache_is_saved(cache, client, root, mode,
     with cache.open(path, mode) as file:
         os.pwrite(file.fileno(), b"!", 0)
     assert client.get(path).value == expected
-
-
-def test_an_overlapping_append_through_another_spelling_is_refused(cache, root):
-    with cache.open(f"{root}/a", "ab"), pytest.raises(jesper.InvalidArgumentError, match="unsaved"):
-        cache.open(f"{root}/a".replace(":", "/"), "ab")
-
-
-@pytest.mark.parametrize("method", ["cp", "cp_lists", "mv", "put", "pipe"])
-def test_a_refused_transfer_changes_no_other_file(cache, root, tmp_path, method):
-    source, output, local_directory = f"{root}/source/", f"{root}/output/", tmp_path / "source"
-    values = {f"{source}a": b"new", f"{source}b": b"new", f"{output}a": b"old"}
-    cache.fs.pipe(values)
-    cache.fs.get(source, str(local_directory), recursive=True)
-    # With `batch_size=1`, the transfer of `a` would end before that of `b` starts.
-    run_transfer = {
-        "cp": lambda: cache.cp(source, output, recursive=True),
-        "cp_lists": lambda: cache.cp([f"{source}a", f"{source}b"], [f"{output}a", f"{output}b"]),
-        "mv": lambda: cache.mv(source, output, recursive=True),
-        "put": lambda: cache.put(f"{local_directory}/", output, recursive=True, batch_size=1),
-        "pipe": lambda: cache.fs.pipe({f"{output}a": b"new", f"{output}b": b"new"}, batch_size=1),
-    }[method]
-    with cache.transaction:
-        write_file(cache, f"{output}b", b"pending")
-        with pytest.raises(jesper.InvalidArgumentError, match="only at its end"):
-            run_transfer()
-    assert cache.fs.cat(root, recursive=True) == values | {f"{output}b": b"pending"}
-    with cache.transaction:
-        write_file(cache, f"{output}c", b"unrelated")
-        run_transfer()
-    assert [cache.fs.cat(output + name) for name in "abc"] == [b"new", b"new", b"unrelated"]
-
-
-def test_a_copy_inspects_no_unrelated_pending_file(cache, root, monkeypatch):
-    cache.fs.pipe(f"{root}/source", b"value")
-    with cache.transaction, monkeypatch.context() as patch:
-        write_file(cache, f"{root}/pending", b"")
-        inspected_files = []
-        patch.setattr(type(cache.transaction.files[0]), "is_pending", property(inspected_files.append))
-        cache.cp_file(f"{root}/source", f"{root}/copy")
-        assert inspected_files == []
-
-
-@pytest.mark.parametrize("has_transaction", [False, True])
-def test_an_unmodified_file_keeps_the_cached_copy(cache, client, root, has_transaction):
-    client.put(f"{root}/a", b"old")
-    with cache.open(f"{root}/a") as reader:
-        with cache.transaction if has_transaction else contextlib.nullcontext():
-            cache.open(f"{root}/a", "r+b").close()
-        assert os.path.exists(reader.name)
-
-
-def test_a_listing_in_a_cache_transaction_has_each_file_once(cache, root):
-    cache.fs.pipe({f"{root}/rewritten": b"old", f"{root}/unmodified": b"old"})
-    with cache.transaction:
-        cache.open(f"{root}/unmodified", "r+b").close()
-        cache.open(f"{root}/discarded", "wb").discard()
-        for name in ["rewritten", "directory/a", "directory/b"]:
-            write_file(cache, f"{root}/{name}", b"value")
-        entries = [(entry["name"], entry["size"]) for entry in cache.ls(root)]
-        assert entries == [(f"{root}/directory", 0), (f"{root}/rewritten", 5), (f"{root}/unmodified", 3)]
-        for path in [f"{root}/unmodified", f"{root}/directory/a"]:
-            assert cache.ls(path, detail=False) == [path]

@@ -13,7 +13,7 @@ import zarr
 from test_filesystem_safety import read_values, save_values
 
 import jesper
-from jesper._filesystem_transaction import KeyChange
+from jesper.filesystem._transaction import KeyChange
 
 
 @pytest.fixture
@@ -242,3 +242,22 @@ def test_a_failed_readline_keeps_its_position(client, root, monkeypatch):
             patch.setattr(file.raw, "readinto", lambda buffer: 1 / 0)
             next(file)
         assert list(file) == [b"4" * 100_000]
+
+
+@pytest.mark.parametrize(("action", "expected"), [("forward", b"old"), ("close", b"new"), ("omit", b"new")])
+def test_a_forwarded_exception_discards_a_text_file(client, root, action, expected):
+    class FileProxy(contextlib.AbstractContextManager):
+        def __exit__(self, *details):
+            if action == "forward":
+                file.__exit__(*details)
+            elif action == "omit":
+                file.__exit__(None, None, None)
+            else:
+                file.close()
+
+    client.put(f"{root}/a", b"old")
+    file = io.TextIOWrapper(client.open_writer(f"{root}/a"))
+    with pytest.raises(ZeroDivisionError), FileProxy():
+        file.write("new")
+        raise ZeroDivisionError
+    assert client.get(f"{root}/a").value == expected

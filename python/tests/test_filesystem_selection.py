@@ -119,3 +119,11 @@ def test_glob_expands_only_a_pattern_that_is_no_name(filesystem, root):
     filesystem.rm(f"{root}/run[1]")
     assert filesystem.glob(f"{root}/run[1]") == []
     assert filesystem.glob(f"{root}-missing/run[1]") == []
+
+
+@pytest.mark.parametrize("keys", [[], ["a"], ["sub/a", "sub/b"], ["a", "sub/b"]])
+@pytest.mark.parametrize(("destination", "prefix"), [("n", "n"), ("n/", "n/d")])
+def test_mv_with_maxdepth_keeps_relative_paths(filesystem, client, root, keys, destination, prefix):
+    client.put_many((f"{root}/d/{key}", b"") for key in [*keys, "x/y/z"])
+    filesystem.mv(f"{root}/d", f"{root}/{destination}", recursive=True, maxdepth=2)
+    assert filesystem.find(root) == [f"{root}/d/x/y/z", *(f"{root}/{prefix}/{key}" for key in keys)]

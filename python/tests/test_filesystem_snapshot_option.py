@@ -1,7 +1,13 @@
-"""`snapshot` is a storage option of the file system. A call or a cache refuses it, and never uses the current value."""
+"""A path or a storage option selects a snapshot. A call or another layer refuses it, and never uses the current value."""
+
+import io
+import tarfile
+import zipfile
 
 import fsspec
+import pandas
 import pytest
+import zarr
 
 import jesper
 
@@ -74,9 +80,7 @@ def test_a_read_accepts_the_snapshot_of_its_file_system(protocol, root, snapshot
     filesystem = create_filesystem(protocol, snapshot=snapshot)
     arguments = filesystem, root, str(tmp_path / "a")
     for name, call in READS.items():
-        # In fsspec, the `get` of a cache raises `TypeError` for any unknown keyword.
-        if name != "get" or protocol == "jesper":
-            assert call(*arguments, snapshot=snapshot) == call(*arguments), name
+        assert call(*arguments, snapshot=snapshot) == call(*arguments), name
     assert filesystem.cat(f"{root}/a", snapshot=snapshot) == b"old"
     assert is_refused(filesystem.cat, f"{root}/a", snapshot="other")
 
@@ -89,3 +93,86 @@ def test_a_cache_refuses_a_snapshot_that_its_target_lacks(prefix, root, snapshot
     for options in [{}, {"snapshot": snapshot}]:
         with fsspec.open(url, jesper={"snapshot": snapshot, "timeout": 60}, **options) as file:
             assert file.read() == b"old"
+
+
+@pytest.mark.parametrize(
+    "chain", ["zip://a::{}/a.zip", "tar://a::{}/a.tar", "zip://a::simplecache::{}/a.zip", "dir://a::{}"]
+)
+def test_no_chain_ignores_an_option(client, pool, root, namespace, chain):
+    def save_archives(value):
+        with client.open_writer(f"{root}/a.zip") as file, zipfile.ZipFile(file, "w") as archive:
+            archive.writestr("a", value)
+        with client.open_writer(f"{root}/a.tar") as file, tarfile.open(fileobj=file, mode="w") as archive:
+            member = tarfile.TarInfo("a")
+            member.size = len(value)
+            archive.addfile(member, io.BytesIO(value))
+        client.put(f"{root}/a", value)
+
+    def read_member(directory, jesper=(), **options):
+        with fsspec.open(chain.format(f"jesper://{directory}"), jesper=dict(jesper, timeout=60), **options) as file:
+            return file.read()
+
+    save_archives(b"old")
+    client.create_snapshot(namespace, namespace=namespace)
+    save_archives(b"new")
+    assert read_member(root) == read_member(root, config=pool.client_config) == b"new"
+    assert read_member(f"{root}@{namespace}") == read_member(root, jesper={"snapshot": namespace}) == b"old"
+    for name, value in {"snapshot": namespace, "version": 1, "config": pool.directory / "lab-01/client.toml"}.items():
+        with pytest.raises(jesper.InvalidArgumentError, match=name):
+            read_member(root, **{name: value})
+
+
+@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("separator", ":/")
+def test_a_path_selects_a_snapshot(protocol, separator, client, root, snapshot, tmp_path):
+    client.put(f"{root}/later", b"")
+    filesystem, view, local_path = create_filesystem(protocol), create_filesystem("jesper", snapshot=snapshot), tmp_path
+    root = root.replace(":", separator)
+    for name, call in READS.items():
+        actual = call(filesystem, f"{root}@{snapshot}", str(local_path / "actual"))
+        assert repr(actual).replace(f"@{snapshot}", "") == repr(call(view, root, str(local_path / "expected"))), name
+    assert (local_path / "actual").read_bytes() == b"old"
+    assert filesystem.cat(f"{root}@{snapshot}", recursive=True) == {f"{root}@{snapshot}/a": b"old"}
+    assert not filesystem.exists(f"{root}@{snapshot}/later")
+    for call in WRITES.values():
+        with pytest.raises(jesper.PermissionDeniedError, match="read-only"):
+            call(filesystem, f"{root}@{snapshot}", None)
+    with pytest.raises(jesper.PermissionDeniedError, match="read-only"):
+        filesystem.mv(f"{root}@{snapshot}/a", f"{root}/moved")
+    assert [(info.key, info.version) for info in client.list(root.replace("/", ":"))] == [("a", 2), ("later", 1)]
+
+
+def test_a_copy_from_a_snapshot_restores_a_value(client, pool, root, snapshot):
+    filesystem = create_filesystem("jesper")
+    with filesystem.transaction:
+        filesystem.rm(f"{root}/a")
+        assert filesystem.cat(f"{root}@{snapshot}/a") == b"old"
+        filesystem.copy(f"{root}@{snapshot}/", f"{root}/", recursive=True)
+    assert client.get(f"{root}/a").value == b"old"
+    pool.run_command("rm", "--purge", f"{root}/a")
+    with pytest.raises(jesper.JesperError, match="cannot read snapshot"):
+        filesystem.copy(f"{root}@{snapshot}/", f"{root}/", recursive=True)
+
+
+@pytest.mark.parametrize("method", ["exists", "isfile", "isdir", "ls", "glob", "cat"])
+def test_an_unusable_snapshot_is_no_missing_file(root, snapshot, method):
+    call = getattr(create_filesystem("jesper"), method)
+    for directory in [f"{root}@absent", f"{root}@", f"{root}@{snapshot[:-1]}*", f"lab-00:*@{snapshot}"]:
+        with pytest.raises(jesper.JesperError) as raised:
+            call(f"{directory}/a")
+        assert not isinstance(raised.value, OSError)
+    with pytest.raises(jesper.InvalidArgumentError, match="another snapshot"):
+        getattr(create_filesystem("jesper", snapshot="other"), method)(f"{root}@{snapshot}/a")
+
+
+def test_libraries_read_a_snapshot_in_the_url(client, root, namespace):
+    def save_data(value):
+        pandas.DataFrame({"value": [value]}).to_parquet(f"jesper://{root}/a@b.parquet")
+        zarr.create_array(f"jesper://{root}/array", shape=(1,), dtype="i4", overwrite=True)[:] = value
+
+    save_data(1)
+    client.create_snapshot(namespace, namespace=namespace)
+    save_data(2)
+    for url, expected in [(f"jesper://{root}@{namespace}", 1), (f"jesper://{root}", 2)]:
+        assert list(pandas.read_parquet(f"{url}/a@b.parquet")["value"]) == [expected]
+        assert list(zarr.open_array(f"{url}/array", mode="r")[:]) == [expected]

@@ -2,7 +2,6 @@
 
 import fsspec
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import require
@@ -21,7 +20,6 @@ def create_cache(pool, value, cache_directory):
     )
 
 
-@pytest.mark.xfail(reason="only a change through fsspec in this process removes a cached copy", strict=False)
 def test_cache_misses_external_write(is_control):
     """A `Client` writes, and then another process. `--control` writes through fsspec."""
     with Pool(timeout="60s") as pool:
@@ -36,7 +34,6 @@ def test_cache_misses_external_write(is_control):
         assert values == [b"new", b"new"], f"expected the new value after both writes; got {values}"
 
 
-@pytest.mark.xfail(reason="the name of a cached copy does not depend on the pool", strict=False)
 def test_shared_cache_storage_mixes_pools(is_control):
     """Two pools have the same key. `--control` gives each its own `cache_storage`."""
     with Pool(timeout="60s") as first_pool:

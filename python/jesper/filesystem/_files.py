@@ -13,7 +13,6 @@ from typing import Any, BinaryIO
 
 from fsspec.compression import compr, register_compression
 
-from jesper._filesystem_invalidation import invalidate_copies
 from jesper._native import Writer
 from jesper._types import BytesLike
 from jesper.errors import ConflictError, JesperError
@@ -26,18 +25,14 @@ sequence_numbers = itertools.count()
 class TransactionalWriter(ObjectWriter):
     """Without `autocommit`, the value is saved when the fsspec transaction ends. Each file is saved separately."""
 
-    def __init__(self, writer: Writer, path: str, address: str, autocommit: bool) -> None:
+    def __init__(self, writer: Writer, path: str, address: str, mode: str, autocommit: bool) -> None:
         super().__init__(writer)
         self.path = path
         self.address = address
+        self.mode = mode
         self.autocommit = autocommit
         self.sequence_number = next(sequence_numbers)
         self._closed_writer: Writer | None = None
-
-    @property
-    def is_pending(self) -> bool:
-        """Whether `commit` would still save a value."""
-        return self._writer is not None or self._closed_writer is not None
 
     def discard(self) -> None:
         self._closed_writer = None
@@ -47,11 +42,8 @@ class TransactionalWriter(ObjectWriter):
         self._save_contents()
         writer, self._closed_writer = self._closed_writer, None
         if writer is not None:
-            with convert_conflict(self.path), self._invalidate_copies():
+            with convert_conflict(self.path) if "x" in self.mode else contextlib.nullcontext():
                 super()._finish_upload(writer)
-
-    def _invalidate_copies(self) -> contextlib.AbstractContextManager[None]:
-        return invalidate_copies(self.address)
 
     def _finish_upload(self, writer: Writer) -> None:
         self._closed_writer, self.sequence_number = writer, next(sequence_numbers)

@@ -6,11 +6,9 @@ import threading
 import weakref
 from typing import Any
 
-from fsspec.config import apply_config, conf
-from fsspec.implementations.cached import CachingFileSystem
+from fsspec.config import apply_config
 from fsspec.spec import AbstractFileSystem
 
-from jesper._filesystem_chaining import find_target
 from jesper._session import resolve_config_path
 from jesper.async_client import AsyncClient
 from jesper.errors import ConfigError
@@ -35,39 +33,6 @@ class InstanceCache(type(AbstractFileSystem)):  # type: ignore[misc]  # fsspec h
         except ConfigError:
             # This matters only without a `config` argument, and `__init__` then raises it.
             return (threading.get_ident(),)
-
-
-def register_cache_token() -> None:
-    """fsspec would reuse a cache and its target after `$JESPER_CONFIG` or the working directory has changed."""
-    metaclass: Any = type(CachingFileSystem)
-    original = metaclass.__call__
-
-    def create_instance(cls: type, /, *arguments: Any, **options: Any) -> Any:
-        if issubclass(cls, CachingFileSystem):
-            options = resolve_target_config(options)
-        instance = original(cls, *arguments, **options)
-        layer = options if issubclass(cls, CachingFileSystem) else {}
-        while layer:
-            protocol, layer = layer.get("target_protocol"), layer.get("target_options") or {}
-            if protocol == "jesper":
-                config = layer.get("config", conf.get("jesper", {}).get("config"))
-                config = resolve_config_path(config) if config else find_default_config()
-                # The target can also be an archive in a pool.
-                if (target := find_target(instance)).protocol == "jesper" and config != target._config:
-                    # The cache ignores this option, which is only a part of its token.
-                    return original(cls, *arguments, **options | {"jesper_config": config})
-        return instance
-
-    metaclass.__call__ = create_instance
-
-
-def resolve_target_config(options: dict[str, Any]) -> dict[str, Any]:
-    """Returns a cache's `options` with an absolute `config`, because a pickled cache consists of its options."""
-    if not (target_options := options.get("target_options")):
-        return options
-    if options.get("target_protocol") == "jesper" and target_options.get("config"):
-        target_options = {**target_options, "config": resolve_config_path(target_options["config"])}
-    return {**options, "target_options": resolve_target_config(target_options)}
 
 
 def find_default_config() -> str | None:

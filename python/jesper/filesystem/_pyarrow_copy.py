@@ -7,7 +7,7 @@ from collections.abc import Callable
 from importlib.machinery import ModuleSpec
 from typing import Any
 
-from jesper._filesystem_chaining import find_target
+from jesper.filesystem._filesystem import JesperFileSystem
 
 
 class RecordingFileSystem:
@@ -91,7 +91,7 @@ def record_opened_files(module: Any, filesystem: Any, files: list[Any]) -> Any:
     elif (
         isinstance(filesystem, module.PyFileSystem)
         and type(filesystem.handler) is module.FSSpecHandler
-        and getattr(find_target(filesystem.handler), "protocol", None) == "jesper"
+        and isinstance(filesystem.handler.fs, JesperFileSystem)
     ):
         return module.PyFileSystem(module.FSSpecHandler(RecordingFileSystem(filesystem.handler.fs, files)))
     return filesystem

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import os
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
@@ -13,10 +12,9 @@ from fsspec.asyn import _run_coros_in_chunks, get_loop, sync
 from fsspec.transaction import Transaction
 
 from jesper._event_loop import run_operation
-from jesper._filesystem_files import CompressedWriter, TransactionalWriter, discard_open_writers, sequence_numbers
-from jesper._filesystem_invalidation import invalidate_copies
 from jesper._native import Operation, Saved, StagedWrite
 from jesper.errors import InvalidArgumentError, JesperError
+from jesper.filesystem._files import TransactionalWriter, discard_open_writers, sequence_numbers
 
 _current_batch: ContextVar[object] = ContextVar("current_batch", default=None)
 
@@ -30,13 +28,11 @@ class KeyChange:
     convert_errors: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
     staged_write: StagedWrite | None = None
     is_deletion: bool = False
-    # The local file of an upload, which can be an edited copy in a cache.
-    source_path: str | None = None
     batch: object = field(default_factory=lambda: _current_batch.get() or object())
     sequence_number: int = field(default_factory=lambda: next(sequence_numbers))
 
     async def commit(self) -> None:
-        with self.convert_errors(), invalidate_copies(self.address, excluded_path=self.source_path):
+        with self.convert_errors():
             await run_operation(self.create_operation())
 
     def discard(self) -> None:
@@ -79,34 +75,11 @@ class DeferredChanges:
             raise create_order_error(address)
 
 
-class EntryQueue(deque[Any]):
-    def append(self, entry: Any, /) -> None:
-        """fsspec 2026.6 queues a compressor instead of its file."""
-        self._add_entry(entry._writer if isinstance(entry, CompressedWriter) else entry)
-
-    def _add_entry(self, entry: Any) -> None:
-        super().append(entry)
-
-
-class IndexedEntryQueue(EntryQueue):
-    """Also stores each appended entry under every prefix of `ADDRESS/` that ends with `/`."""
-
-    def __init__(self, *arguments: Any) -> None:
-        super().__init__(*arguments)
-        self.entries_by_prefix: dict[str, list[Any]] = {}
-
-    def _add_entry(self, entry: Any) -> None:
-        super()._add_entry(entry)
-        for prefix in itertools.accumulate(f"{segment}/" for segment in entry.address.split("/")):
-            self.entries_by_prefix.setdefault(prefix, []).append(entry)
-
-
 class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type annotations.
     """A nested `with` block is a part of the outer transaction."""
 
     fs: Any
     files: deque[Any]
-    queue_type: type[EntryQueue] = EntryQueue
     aborted_filesystem: object = None
 
     def __init__(self, filesystem: object, **options: object) -> None:
@@ -139,29 +112,25 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
             raise JesperError(f"{change.address!r} may be unchanged, because another thread has ended the transaction")
 
     def complete(self, commit: bool = True) -> None:
-        """Ends the transaction first, which the base class of fsspec 2025.3 omits after a failed commit."""
+        """Ends the transaction first, so that no later call joins it."""
         _entered_transactions.set(tuple(entry for entry in _entered_transactions.get() if entry is not self))
         if self.fs is not None:
             self.aborted_filesystem = None if commit else self.fs
             self.fs._intrans, self.fs._transaction, self.fs = False, None, None
-        queue, self.files = self.files, self.queue_type()
+        queue, self.files = self.files, deque()
         self._complete_entries(list(queue), commit)
 
     def _complete_entries(self, entries: list[Any], commit: bool) -> None:
         try:
             if commit:
-                self._commit_entries(sorted(entries, key=lambda entry: entry.sequence_number))
+                commit_entries(sorted(entries, key=lambda entry: entry.sequence_number))
                 entries.clear()
         finally:
             for entry in entries:
                 entry.discard()
 
-    def _commit_entries(self, entries: list[Any]) -> None:
-        commit_entries(entries)
-
     def _reset_state(self) -> None:
-        self.pid = os.getpid()
-        self.files = self.queue_type()
+        self.files = deque()
         self.changes = DeferredChanges()
         self._depth = 0
         self._has_failed = False
