@@ -17,6 +17,7 @@ from typing import TypeVar
 
 from jesper._callers import find_aborting_exception
 from jesper._decompressors import list_decompressor_calls
+from jesper._duckdb import is_duckdb_aborting
 from jesper._finalizers import count_running_finalizers
 from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer, get_fork_depth
 from jesper._types import BytesLike, Readable
@@ -215,7 +216,7 @@ class ObjectWriter(io.BufferedIOBase):
         if (thread_id := threading.get_ident()) in self._finalizing_thread_ids:
             self._finalizing_thread_ids.remove(thread_id)
             return True
-        return self._is_abandoned or count_running_finalizers() > self._initial_finalizer_count
+        return self._is_abandoned or count_running_finalizers() > self._initial_finalizer_count or is_duckdb_aborting()
 
     def _close_explicitly(self) -> None:
         if self._failure is None and (error := find_aborting_exception()) is not None:

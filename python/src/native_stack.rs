@@ -1,7 +1,7 @@
 //! Shows which native code calls a file. A destructor in C or C++ has no Python frame.
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -60,4 +60,17 @@ pub fn list_destructors(classes: Vec<Bound<PyType>>) -> Vec<usize> {
         .filter(|function| !function.is_null())
         .map(|function| function.addr())
         .collect()
+}
+
+/// Returns the name under which a shared library exports the function at `address`.
+#[pyfunction]
+pub fn find_symbol_name(address: usize) -> Option<String> {
+    // SAFETY: `Dl_info` consists of nullable pointers, and `dladdr` only compares `address`.
+    // Python never unloads the library that holds the name.
+    unsafe {
+        let mut info: libc::Dl_info = std::mem::zeroed();
+        let is_found = libc::dladdr(std::ptr::without_provenance(address), &mut info) != 0;
+        (is_found && !info.dli_sname.is_null())
+            .then(|| CStr::from_ptr(info.dli_sname).to_string_lossy().into())
+    }
 }

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from jesper._duckdb import ThreadPositionReader, is_called_by_duckdb
 from jesper.errors import InvalidArgumentError
 from jesper.files import ObjectReader
 from jesper.filesystem._copies import CopyCalls
@@ -25,7 +26,8 @@ class JesperFileSystem(ReadCalls, CopyCalls):
         if options.get("version") is not None and mode.strip("bt") != "r":
             raise InvalidArgumentError(f"version requires the mode 'r' or 'rb', but mode is {mode!r}")
         if "b" in mode:
-            return super().open(path, mode, block_size, cache_options, compression, **options)
+            file = super().open(path, mode, block_size, cache_options, compression, **options)
+            return ThreadPositionReader(file) if mode == "rb" and is_called_by_duckdb() else file
         text_options = {name: options.pop(name, None) for name in ["encoding", "errors", "newline"]}
         file = self.open(path, mode.replace("t", "") + "b", block_size, cache_options, compression, **options)
         return TextFile(file, **text_options)

@@ -4,6 +4,9 @@ import contextlib
 from datetime import datetime
 from typing import Any
 
+from fsspec.asyn import sync
+
+from jesper._duckdb import is_called_by_duckdb
 from jesper._event_loop import run_operation
 from jesper._native import ObjectInfo, Reader
 from jesper.errors import NotFoundError
@@ -21,6 +24,15 @@ class ListingCalls(BaseFileSystem):
         """The base class drops `options`."""
         self._require_own_snapshot(options)
         return bool(super().lexists(path))
+
+    def ls(self, path: str, detail: bool = True, **options: Any) -> Any:
+        try:
+            return sync(self.loop, self._ls, path, detail, **options)
+        except NotFoundError:
+            # A partitioned `COPY` lists the directory that it has just created, which has no key yet.
+            if is_called_by_duckdb():
+                return []
+            raise
 
     async def _info(self, path: str, version: int | None = None, **options: Any) -> Entry:
         self._require_own_snapshot(options)

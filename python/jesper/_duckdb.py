@@ -1,0 +1,100 @@
+"""Adapts files to DuckDB, which no argument identifies as the caller.
+
+DuckDB 2.0 reads at an offset by calling `seek` and then `read`, from several threads on one file. Those calls cannot be
+told from the calls of threads that take turns, so only the files that DuckDB opens keep a position for each thread.
+"""
+
+import functools
+import io
+import sys
+import threading
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from jesper._native import find_symbol_name, list_stack_functions
+from jesper._types import BytesLike
+
+# The start of the mangled name of a C++ method, or a const one, in the namespace `duckdb`.
+SYMBOL_PREFIXES = ("_ZN6duckdb", "_ZNK6duckdb")
+
+Argument = TypeVar("Argument")
+Result = TypeVar("Result")
+
+_find_cached_symbol_name = functools.cache(find_symbol_name)
+
+
+class ThreadPositionReader(io.BufferedIOBase):
+    """A read starts where its thread has just sought to. Without such a seek, it continues after the last call."""
+
+    mode = "rb"
+
+    def __init__(self, file: io.BufferedIOBase) -> None:
+        self._file = file
+        self._lock = threading.Lock()
+        # DuckDB's threads lose their `threading.local` values between two calls.
+        self._offsets_by_thread_id: dict[int, int] = {}
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._file, name)
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
+        with self._lock:
+            if (own_offset := self._offsets_by_thread_id.pop(threading.get_ident(), None)) is not None:
+                self._file.seek(own_offset)
+            position = self._offsets_by_thread_id[threading.get_ident()] = self._file.seek(offset, whence)
+            return position
+
+    def tell(self) -> int:
+        with self._lock:
+            return self._offsets_by_thread_id.get(threading.get_ident(), self._file.tell())
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        return self._read_at_own_offset(self._file.read, size)
+
+    def read1(self, size: int = -1, /) -> bytes:
+        return self._read_at_own_offset(self._file.read1, size)
+
+    def readinto(self, buffer: BytesLike, /) -> int:
+        return self._read_at_own_offset(self._file.readinto, buffer)
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        return self._read_at_own_offset(self._file.readline, size)
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+    def _read_at_own_offset(self, read: Callable[[Argument], Result], argument: Argument) -> Result:
+        with self._lock:
+            if (offset := self._offsets_by_thread_id.pop(threading.get_ident(), None)) is not None:
+                self._file.seek(offset)
+            else:
+                # A thread that has sought here has passed the file on, and must not read these bytes again.
+                position, offsets = self._file.tell(), self._offsets_by_thread_id
+                self._offsets_by_thread_id = {
+                    thread_id: offsets[thread_id] for thread_id in offsets if offsets[thread_id] != position
+                }
+            return read(argument)
+
+
+def is_called_by_duckdb() -> bool:
+    return bool(list_duckdb_calls())
+
+
+def is_duckdb_aborting() -> bool:
+    """After a failed `COPY`, DuckDB's `AbortWrite` closes the incomplete file."""
+    return any("AbortWrite" in name for name in list_duckdb_calls())
+
+
+def list_duckdb_calls() -> list[str]:
+    """Returns the mangled names of DuckDB's exported functions on this thread's stack."""
+    if "duckdb" not in sys.modules:
+        return []
+    names = map(_find_cached_symbol_name, list_stack_functions())
+    return [name for name in names if name is not None and name.startswith(SYMBOL_PREFIXES)]
