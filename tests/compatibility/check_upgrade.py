@@ -72,7 +72,7 @@ def get_test_name(old_binary: Path) -> str:
 def start_old_pool(old_binary: Path, new_binary: Path, options: str = "") -> Iterator[Upgrade]:
     with tempfile.TemporaryDirectory() as directory:
         upgrade = Upgrade(Workspace(old_binary, Path(directory)), Workspace(new_binary, Path(directory)))
-        options += " " + shlex.join(build_seed_options(get_test_name(old_binary)))
+        options += " " + shlex.join(build_seed_options(get_test_name(old_binary) + options))
         upgrade.old.run_command(f"dev up --dir pool --detach --limit split_record_count=8 {options}")
         try:
             for lab in LABS:
@@ -139,17 +139,20 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary", type=Path)
     parser.add_argument("new_binary", type=Path)
+    parser.add_argument("--check", choices=["stopped", "partial"], help="default: both")
     arguments = parser.parse_args()
     binaries = arguments.old_binary.resolve(), arguments.new_binary.resolve()
     random.seed(get_test_seed(get_test_name(binaries[0])))
     # The nodes are detached, so SIGTERM must unwind to their clean-up.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    print("Upgrade of a stopped pool")
-    with start_old_pool(*binaries) as upgrade:
-        check_stopped_upgrade(upgrade)
-    print("Upgrade node by node, while each version replaces the other's replicas")
-    with start_old_pool(*binaries, "--limit repair_grace_ms=5s") as upgrade:
-        check_partial_upgrade(upgrade)
+    if arguments.check in (None, "stopped"):
+        print("Upgrade of a stopped pool")
+        with start_old_pool(*binaries) as upgrade:
+            check_stopped_upgrade(upgrade)
+    if arguments.check in (None, "partial"):
+        print("Upgrade node by node, while each version replaces the other's replicas")
+        with start_old_pool(*binaries, "--limit repair_grace_ms=5s") as upgrade:
+            check_partial_upgrade(upgrade)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
 
@@ -42,6 +44,7 @@ def check_system(is_control):
         )
 
 
+@pytest.mark.cores(8)
 def test_verification_deadlocks_on_credit(is_control):
     violation = check_system(is_control)
     assert not violation, violation

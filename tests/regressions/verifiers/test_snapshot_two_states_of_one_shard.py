@@ -7,6 +7,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -75,6 +77,7 @@ def check_snapshots(is_control):
         print(f"{snapshot_count} snapshots are consistent")
 
 
+@pytest.mark.cores(6)
 def test_snapshot_two_states_of_one_shard(is_control):
     violation = check_snapshots(is_control)
     assert not violation, violation
