@@ -27,6 +27,7 @@ mod signature_chain;
 pub mod signing;
 mod spill;
 pub mod status;
+pub mod test_hooks;
 pub mod verifier;
 pub mod wire;
 mod witness;

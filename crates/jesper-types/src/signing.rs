@@ -47,7 +47,7 @@ pub struct SecretKey {
 
 impl SecretKey {
     pub fn generate() -> Self {
-        Self::from_seed(rand::random())
+        Self::from_seed(crate::test_hooks::derive_key_seed().unwrap_or_else(rand::random))
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {

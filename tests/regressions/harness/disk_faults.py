@@ -9,6 +9,8 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+from .support import require_within
+
 UNPRIVILEGED_ID = 65534
 UNPRIVILEGED_PREFIX = ("setpriv", f"--reuid={UNPRIVILEGED_ID}", f"--regid={UNPRIVILEGED_ID}", "--clear-groups")
 
@@ -133,9 +135,11 @@ def inject_fault(pool, node, thread_name, system_calls, action):
         ]
     )
     pool.clients.append(tracer)
+    status_path = Path(f"/proc/{thread_id}/status")
+    is_attached = lambda: f"TracerPid:\t{tracer.pid}\n" in status_path.read_text()
+    require_within(is_attached, 60, f"strace to attach to {node}", 0.01)
+    # The injection starts once strace has interrupted the thread.
     time.sleep(1)
-    if tracer.poll() is not None:
-        raise RuntimeError(f"strace cannot attach to {node}")
     return tracer
 
 

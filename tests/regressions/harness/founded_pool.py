@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 
+from .key_seeds import build_command_environment
 from .nodes import NodeSet
 from .support import HarnessError, describe_status, wait_until
 
@@ -24,6 +25,7 @@ class FoundedPool(NodeSet):
             errors="replace",
             timeout=timeout_seconds,
             cwd=self.directory,
+            env=build_command_environment(arguments),
         )
         if should_check and result.returncode != 0:
             raise HarnessError(f"{arguments} exited with {result.returncode}: {result.stderr.strip()}")

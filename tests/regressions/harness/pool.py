@@ -10,8 +10,9 @@ from pathlib import Path
 
 from pool_seeds import build_seed_options
 
+from .key_seeds import build_command_environment
 from .nodes import NodeSet
-from .support import describe_result, describe_status, require, wait_until, write_files
+from .support import describe_result, describe_status, require, require_within, wait_until, write_files
 
 COMMAND_TIMEOUT_SECONDS = 240
 STABLE_TERM_SECONDS = 3
@@ -62,12 +63,15 @@ class Pool(NodeSet):
         def count_terms():
             return [self.get_metrics(node).get("started_terms_total") for node in self.list_lab_nodes(lab)]
 
+        # A separate client leaves the state of the test's clients empty.
+        config = self.create_client(lab)
         for _ in range(MAX_TERM_CHECKS):
             term_counts = count_terms()
             time.sleep(STABLE_TERM_SECONDS)
-            if count_terms() == term_counts:
+            location = self.locate_key(f"{lab}:any/key", config=config)
+            if location["writer"] == location["preferred_writer"] and count_terms() == term_counts:
                 return
-        require(False, f"the nodes of {lab} keep starting terms: {term_counts}")
+        require(False, f"the preferred node of {lab} is no stable writer: {location}, with the terms {term_counts}")
 
     def build_command(self, *arguments, **options):
         options = self.command_defaults | options
@@ -99,6 +103,7 @@ class Pool(NodeSet):
             capture_output=True,
             timeout=timeout_seconds,
             cwd=self.root,
+            env=build_command_environment(arguments),
             group=group_id,
         )
         result.stderr = result.stderr.decode(errors="replace").strip()
@@ -133,6 +138,12 @@ class Pool(NodeSet):
 
     def locate_key(self, address, **options):
         return self.query_checked("locate", address, **options)[0]
+
+    def wait_until_replicated(self, address):
+        """Waits until all replicas of the shard of `address` hold its latest write, with its certificate."""
+        config = self.create_client(address.split(":")[0])
+        list_lagging = lambda: self.query_checked("locate", "--lag", address, config=config)[0]["lagging_replicas"]
+        require_within(lambda: not list_lagging(), 60, f"the replicas of {address}")
 
     def get_status(self, lab="lab-00", config=None):
         rows = self.query_json("status", lab=lab, config=config, timeout="3s")

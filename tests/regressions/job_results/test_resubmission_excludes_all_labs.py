@@ -2,10 +2,9 @@
 
 import time
 
-import pytest
-
 from regressions.harness.jobs import get_job_status
 from regressions.harness.pool import Pool
+from regressions.harness.support import MissedTriggerError
 
 
 def check_scenario(is_control):
@@ -16,7 +15,7 @@ def check_scenario(is_control):
         command = f"if [ $(date +%s) -lt {repair_time} ]; then {'false' if is_control else 'date +%N'}; else echo constant; fi"
         pool.run_command("job", "submit", "--wait", "--wrap", command)
         if time.time() >= repair_time:
-            pytest.skip("the first submission ended after repair_time, so it may have outvoted a lab")
+            raise MissedTriggerError("the first submission ended after repair_time, so it may have outvoted a lab")
         time.sleep(max(0, repair_time + 1 - time.time()))
         if pool.run_command("job", "submit", "--wait", "--wrap", command).returncode != 0:
             return f"expected a completed job; got {get_job_status(pool, 'wrap')}"

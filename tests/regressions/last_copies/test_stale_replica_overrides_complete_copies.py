@@ -23,7 +23,7 @@ def check_repair(is_control):
         client.create_namespace("data", shared=True)
         location = pool.locate_key("lab-00:data/000")
         stale_replica, *other_replicas = location["replicas"]
-        time.sleep(2)
+        pool.wait_until_replicated("lab-00:data/000")
         if not is_control:
             pool.stop_node(stale_replica, signal.SIGTERM)
         values = [os.urandom(VALUE_BYTES) for _ in range(VALUE_COUNT)]

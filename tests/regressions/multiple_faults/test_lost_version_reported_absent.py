@@ -5,7 +5,6 @@ one unconditional put, and another lab reads version 4. The control leaves out t
 """
 
 import shutil
-import time
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -18,7 +17,7 @@ def check_lost_version(is_control):
         pool.start_all()
         pool.run_checked("namespace", "create", "data", "--shared")
         pool.run_checked("put", "-", ADDRESS, input_text="value 1")
-        time.sleep(3)
+        pool.wait_until_replicated(ADDRESS)
         destroyed_nodes, lagging_nodes = pool.nodes[1:4], pool.nodes[4:]
         for node in lagging_nodes:
             pool.stop_node(node)

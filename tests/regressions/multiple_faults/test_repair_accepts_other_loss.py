@@ -19,7 +19,7 @@ def check_refusal(is_control):
         pool.start_all()
         pool.run_checked("namespace", "create", "data", "--shared")
         pool.run_checked("put", "-", ADDRESS, input_text="old value")
-        time.sleep(3)
+        pool.wait_until_replicated(ADDRESS)
         destroyed_nodes, lagging_nodes = pool.nodes[1:4], pool.nodes[4:]
         for node in lagging_nodes:
             pool.stop_node(node)

@@ -18,7 +18,8 @@ def check_flipped_bits(is_control):
         pool.save_value("lab-01:data/unrelated-key", "value")
         pool.save_value(ADDRESS, "old")
         damaged, lagging = pool.nodes[2:5], [pool.nodes[1], pool.nodes[5]]
-        time.sleep(2)
+        for address in (ADDRESS, "lab-01:data/unrelated-key"):
+            pool.wait_until_replicated(address)
         pool.stop_nodes(lagging)
         pool.save_value(ADDRESS, "new")
         time.sleep(2)

@@ -2,11 +2,11 @@
 
 import os
 import signal
-import subprocess
 from pathlib import Path
 
+from regressions.harness.pause_points import finish_paused_command, start_paused_command
 from regressions.harness.pool import Pool
-from regressions.harness.support import MIB, MissedTriggerError, require_within
+from regressions.harness.support import MIB
 
 VALUE_BYTES = 128 * MIB
 
@@ -26,27 +26,16 @@ def check_resumption(is_control):
             *(["sync", source.parent, "lab-00:raw/scans"] if is_control else ["put", source, "lab-00:raw/scans/"])
         )
 
-        for attempt in range(10):
-            output_directory = pool.root / f"copy-{attempt}"
-
-            def get_partial_size():
-                try:
-                    return sum(path.stat().st_size for path in output_directory.glob(".*") if path.is_file())
-                except FileNotFoundError:
-                    return 0
-
-            download = pool.start_command(
-                "sync", "lab-00:raw/scans", output_directory, stdout=subprocess.DEVNULL, stderr=None
-            )
-            require_within(
-                lambda: download.poll() is not None or get_partial_size() > VALUE_BYTES * 0.7, 60, "the download", 0.001
-            )
-            download.send_signal(signal.SIGKILL)
-            assert download.wait() in (0, -signal.SIGKILL), f"the download exited with {download.returncode}"
-            if (partial_size := get_partial_size()) > VALUE_BYTES * 0.7:
-                break
-        else:
-            raise MissedTriggerError("no download was interrupted")
+        output_directory = pool.root / "copy"
+        get_partial_size = lambda: sum(path.stat().st_size for path in output_directory.glob(".*") if path.is_file())
+        download = start_paused_command(
+            pool,
+            "before-partial-file-append",
+            *["sync", "lab-00:raw/scans", output_directory],
+            should_pause=lambda: get_partial_size() > VALUE_BYTES * 0.7,
+        )
+        finish_paused_command(download, signal.SIGKILL)
+        partial_size = get_partial_size()
 
         start_count = count_loopback_bytes()
         pool.run_checked("sync", "lab-00:raw/scans", output_directory)

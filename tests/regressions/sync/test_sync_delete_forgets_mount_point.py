@@ -1,9 +1,12 @@
 """`sync --delete` must keep the keys of an unmounted disk, also if the run that uploaded them was interrupted."""
 
+import itertools
+import signal
 import subprocess
 
+from regressions.harness.pause_points import finish_paused_command, start_paused_command
 from regressions.harness.pool import Pool
-from regressions.harness.support import MissedTriggerError, wait_until, write_files
+from regressions.harness.support import require, write_files
 
 FILE_COUNT = 3000
 
@@ -11,7 +14,8 @@ FILE_COUNT = 3000
 def check_sync(is_control):
     with Pool(is_text=False) as pool:
         pool.start_all()
-        count_disk_keys = lambda: len(pool.query_checked("ls", "lab-00:raw/media/disk/"))
+        config = pool.create_client("lab-00")
+        count_disk_keys = lambda: len(pool.query_checked("ls", "lab-00:raw/media/disk/", config=config))
         pool.query_checked("namespace", "create", "raw")
         source = pool.root / "media"
         write_files(source, {"readme": b"text"})
@@ -23,15 +27,17 @@ def check_sync(is_control):
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", disk], check=True)
         pool.mounts.append(disk)
         write_files(disk, {f"{index:04}": b"scan" for index in range(FILE_COUNT)})
-        upload = pool.start_command(
-            "sync", "--delete", "--transfers", 2048 if is_control else 4, source, "lab-00:raw/media"
-        )
-        if not is_control:
-            wait_until(lambda: count_disk_keys() >= 200, 100, 0.05)
-            upload.terminate()
-        if upload.wait() == 0 and not is_control:
-            raise MissedTriggerError("the upload ended before the signal")
-        assert upload.returncode == 0 or not is_control, f"the upload exited with {upload.returncode}"
+        arguments = ["sync", "--delete", source, "lab-00:raw/media"]
+        if is_control:
+            pool.run_checked(*arguments, "--transfers", 2048)
+        else:
+            transfer_indexes = itertools.count()
+            should_pause = lambda: next(transfer_indexes) >= 200 and count_disk_keys() >= 200
+            upload = start_paused_command(
+                pool, "before-sync-transfer", *arguments, "--transfers", 4, should_pause=should_pause
+            )
+            exit_code = finish_paused_command(upload, signal.SIGTERM)
+            require(exit_code == -signal.SIGTERM, f"the upload exited with {exit_code}")
         subprocess.run(["umount", disk], check=True)
         disk.rmdir()
 

@@ -1,7 +1,9 @@
 //! `jesper locate`: shows the shard of a key and the nodes that are responsible for it.
 
 use anyhow::Result;
-use jesper_client::Address;
+use futures::future::join_all;
+use jesper_client::{Address, Location, RecordClient};
+use jesper_types::status::ShardStatus;
 use jesper_types::{Key, KeyRange};
 
 use crate::context::{Context, block_on};
@@ -10,9 +12,12 @@ use crate::context::{Context, block_on};
 pub struct Arguments {
     /// OWNER:NAMESPACE/KEY; the key need not exist
     address: Address,
+    /// Also ask each replica whether it has the shard's latest saved write
+    #[arg(long)]
+    lag: bool,
 }
 
-pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
+pub fn run(Arguments { address, lag }: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         let client = context.connect()?.records().clone();
         let location =
@@ -20,18 +25,48 @@ pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
         let (membership, descriptor) = (client.get_membership(), &location.shard.descriptor);
         let (shard, range) = (location.shard.id, format_key_range(&descriptor.range));
         let writer = membership.get_node_name(&location.writer);
+        let preferred_writer =
+            membership.list_writers(descriptor).first().map(|node| membership.get_node_name(node));
+        let preference = (preferred_writer.iter().find(|name| **name != writer))
+            .map_or(String::new(), |name| format!(" ({name} is preferred)"));
         let replicas = descriptor.replicas.map(|replica| membership.get_node_name(&replica.node));
         let group = descriptor.slot.is_group().then_some(descriptor.slot.id);
-        let text = format!(
-            "Shard:    {shard}\nKeys:     {range}\nGroup:    {}\nWriter:   {writer}\nReplicas: {}",
+        let mut text = format!(
+            "Shard:    {shard}\nKeys:     {range}\nGroup:    {}\nWriter:   {writer}{preference}\nReplicas: {}",
             group.map_or("none".into(), |id| id.to_string()),
             replicas.join(", ")
         );
-        context.print_result(
-            &serde_json::json!({ "shard": shard, "range": range, "group": group, "writer": writer, "replicas": replicas }),
-            text,
-        )
+        let mut row = serde_json::json!({
+            "shard": shard,
+            "range": range,
+            "group": group,
+            "writer": writer,
+            "preferred_writer": preferred_writer,
+            "replicas": replicas,
+        });
+        if lag {
+            let names = list_lagging_replicas(&client, &location).await;
+            text +=
+                &format!("\nLagging:  {}", if names.is_empty() { "none".into() } else { names.join(", ") });
+            row["lagging_replicas"] = names.into();
+        }
+        context.print_result(&row, text)
     })
+}
+
+/// Returns the names of the replicas that do not answer, are catching up, or lack the certified head of `location`.
+async fn list_lagging_replicas(client: &RecordClient, location: &Location) -> Vec<String> {
+    let is_current = |copy: &ShardStatus| {
+        copy.id == location.shard.id
+            && !copy.is_catching_up
+            && copy.certified_counter >= Some(location.counter)
+    };
+    let checks = location.shard.descriptor.replicas.map(|replica| async move {
+        let status = client.get_node_status(replica.node).await;
+        let is_lagging = !status.is_ok_and(|status| status.shards.iter().any(is_current));
+        is_lagging.then(|| client.get_membership().get_node_name(&replica.node))
+    });
+    join_all(checks).await.into_iter().flatten().collect()
 }
 
 /// Formats a tree key or range bound for a JSON string. Only a valid UTF-8 key becomes `NAMESPACE/KEY`. Other bytes

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_jobs::{JobClient, JobState, JobStatus, TaskArray};
-use jesper_types::{JobId, WorkReceipt};
+use jesper_types::{JobId, WorkReceipt, test_hooks::reach_pause_point};
 use serde_json::json;
 
 use super::{result_directory::ResultDirectory, status::list_exclusions};
@@ -86,6 +86,7 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
     let receipts = jobs.list_receipts(id).try_filter(|receipt| ready(is_selected(receipt)));
     let mut outputs = receipts.err_into().map_ok(&fetch_output).try_buffered(MAX_CONCURRENT_READS);
     while let Some((mut pieces, receipt)) = outputs.try_next().await? {
+        reach_pause_point("after-job-output-fetch");
         let result = receipt.result();
         while let Some(piece) = pieces.try_next().await? {
             io::stdout().write_all(&piece).map_err(convert_stdout_error)?;

@@ -155,6 +155,7 @@ impl TransferQueue {
         {
             self.join_transfer().await?;
         }
+        jesper_types::test_hooks::reach_pause_point("before-sync-transfer");
         let permits = self.byte_permits.clone().try_acquire_many_owned(permit_count)?;
         let name = name.to_vec();
         self.tasks.spawn(async move {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail};
 use jesper_types::sync_and_close;
+use jesper_types::test_hooks::reach_pause_point;
 
 use super::attributes::{FileStatus, ObjectAttributes};
 use super::is_small_file;
@@ -68,6 +69,7 @@ impl PartialFile {
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        reach_pause_point("before-partial-file-append");
         self.hasher.update(bytes);
         self.file.write_all(bytes)?;
         self.log.as_mut().map_or(Ok(()), |log| log.append_entry(&self.hasher))
