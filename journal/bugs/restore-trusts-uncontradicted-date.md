@@ -11,3 +11,4 @@
 - **Remaining:** A wrong date still decides after an outage, and within the precision of ages: 6 s plus 1/8 of the age for a slow clock, 4 s plus 1/16 for a fast one.
   Exact dates need the members' time in each commit, which is a new commit format.
 - **Tests:** `test_restore_misdates_version_within_one_second`, `test_restore_keeps_slow_write_on_idle_shard`.
+- **Later:** [A rule without heuristics](../restore-by-time.md) replaces this fix and the earlier ones.

@@ -11,7 +11,7 @@ _Result = TypeVar("_Result")
 _Batch: TypeAlias = tuple[list[Any], int | None]
 _Bounds: TypeAlias = tuple[str | None, str | None, int | None]
 _PutArguments: TypeAlias = tuple[int | None, bool, dict[str, str] | None]
-_RestoreArguments: TypeAlias = tuple[int | None, datetime | None, bool, bool]
+_RestoreArguments: TypeAlias = tuple[int | None, datetime | None, bool, bool, bool]
 _Selection: TypeAlias = tuple[int | None, str | None, bool]
 _Slice: TypeAlias = tuple[int | None, int | None]
 

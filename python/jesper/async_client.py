@@ -236,15 +236,22 @@ class AsyncClient(BaseClient):
         before: datetime | None = None,
         delete: bool = False,
         dry_run: bool = False,
+        trust_dates: bool = False,
     ) -> Restoration:
         """See `Client.restore`."""
-        return await run_operation(self._session.restore(address, (version, before, delete, dry_run)))
+        return await run_operation(self._session.restore(address, (version, before, delete, dry_run, trust_dates)))
 
     async def restore_prefix(
-        self, prefix: str, *, before: datetime | None = None, delete: bool = False, dry_run: bool = False
+        self,
+        prefix: str,
+        *,
+        before: datetime | None = None,
+        delete: bool = False,
+        dry_run: bool = False,
+        trust_dates: bool = False,
     ) -> builtins.list[Restoration]:
         """See `Client.restore_prefix`."""
-        batch = await run_operation(self._session.restore_prefix(prefix, (None, before, delete, dry_run)))
+        batch = await run_operation(self._session.restore_prefix(prefix, (None, before, delete, dry_run, trust_dates)))
         return check_batch(batch, return_exceptions=False)
 
     async def list_labs(self) -> builtins.list[str]:

@@ -272,21 +272,29 @@ class Client(BaseClient):
         before: datetime | None = None,
         delete: bool = False,
         dry_run: bool = False,
+        trust_dates: bool = False,
     ) -> Restoration:
         """Saves an earlier version as the newest: `version`, the last one `before` a time, or else the previous value.
 
-        `before` needs a time zone. With `delete`, a key that had no value then is deleted.
+        `before` needs a time zone. With `delete`, a key that had no value then is deleted. A version too close to
+        that time raises `JesperError`, unless `trust_dates` compares the time with each version's `modified`.
         """
-        return self._session.restore(address, (version, before, delete, dry_run)).wait()
+        return self._session.restore(address, (version, before, delete, dry_run, trust_dates)).wait()
 
     def restore_prefix(
-        self, prefix: str, *, before: datetime | None = None, delete: bool = False, dry_run: bool = False
+        self,
+        prefix: str,
+        *,
+        before: datetime | None = None,
+        delete: bool = False,
+        dry_run: bool = False,
+        trust_dates: bool = False,
     ) -> builtins.list[Restoration]:
         """Restores each key under `prefix`, which ends in `/`. Without `before`, only deleted keys are restored.
 
-        A concurrent write or a purged value is raised after the other keys are restored, as in `put_many`.
+        A concurrent write, an ambiguous date or a purged value is raised after the other keys are restored, as in `put_many`.
         """
-        batch = self._session.restore_prefix(prefix, (None, before, delete, dry_run)).wait()
+        batch = self._session.restore_prefix(prefix, (None, before, delete, dry_run, trust_dates)).wait()
         return check_batch(batch, return_exceptions=False)
 
     def list_labs(self) -> builtins.list[str]:

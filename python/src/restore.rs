@@ -17,7 +17,7 @@ use crate::results::{Dataclass, Extended, Saved};
 type RestorationOutput = Dataclass<(KeyText, &'static str, Option<u64>, Option<Extended<Saved>>)>;
 
 define_arguments! {
-    RestoreArguments { version: Option<u64>, before: Option<SystemTime>, delete: bool, dry_run: bool }
+    RestoreArguments { version: Option<u64>, before: Option<SystemTime>, delete: bool, dry_run: bool, trust_dates: bool }
 }
 
 impl Connection {
@@ -86,11 +86,13 @@ impl Connection {
 
 impl RestoreArguments {
     fn into_options(self, default_target: RestoreTarget) -> Result<RestoreOptions> {
-        let Self(version, before, deletes_newer_keys, is_dry_run) = self;
+        let Self(version, before, deletes_newer_keys, is_dry_run, trusts_dates) = self;
         let target = match (version, before) {
             (Some(_), Some(_)) => return Err(create_exclusion_error("version", "before")),
+            (None, Some(time)) if trusts_dates => RestoreTarget::DatedBefore(time),
             (None, Some(time)) => RestoreTarget::Before(time),
             _ if deletes_newer_keys => return Err(Failure::from_invalid_argument("delete needs before")),
+            _ if trusts_dates => return Err(Failure::from_invalid_argument("trust_dates needs before")),
             (version, None) => version.map_or(default_target, RestoreTarget::Version),
         };
         Ok(RestoreOptions { target, deletes_newer_keys, is_dry_run })

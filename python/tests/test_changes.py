@@ -85,6 +85,9 @@ def test_restore_undoes_a_put(client, root):
     assert client.restore(address).saved.version == 3
     assert client.get(address).value == b"right"
     assert client.restore(address, version=2).source_version == 2
+    with pytest.raises(jesper.JesperError, match="trust_dates=True"):
+        client.restore(address, before=client.put(address, b"later").modified)
+    assert client.get(address).value == b"later"
     with pytest.raises(TypeError, match="'before'"):
         client.restore(address, before=datetime.fromisoformat("2027-01-08T14:30"))
 
@@ -97,8 +100,10 @@ def test_restore_prefix_undoes_a_mass_delete(pool, client, other_client, root):
     client.put(f"{root}/d/new", b"")
     with pytest.raises(jesper.PermissionDeniedError):
         other_client.restore_prefix(f"{root}/d/")
-    outcomes = [result.outcome for result in client.restore_prefix(f"{root}/d/", before=before, delete=True)]
-    assert outcomes == ["restored", "restored", "unchanged", "deleted"]
+    with pytest.raises(jesper.InvalidArgumentError, match="trust_dates needs before"):
+        client.restore_prefix(f"{root}/d/", trust_dates=True)
+    results = client.restore_prefix(f"{root}/d/", before=before, delete=True, trust_dates=True)
+    assert [result.outcome for result in results] == ["restored", "restored", "unchanged", "deleted"]
 
     pool.run_command("rm", "--purge", addresses[0])
     client.delete(addresses[1])

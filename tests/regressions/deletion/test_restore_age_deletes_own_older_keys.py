@@ -34,7 +34,8 @@ def check_restore(offset_seconds, has_outage):
         result = run_client("restore", "-r", "lab-00:raw/run", "--before", age, "--delete")
         values = [pool.get_value(f"lab-00:raw/run/{name}", None, "60s") for name in ("untouched", "overwritten")]
         # Attested ages omit an outage, and can be late.
-        is_refused = offset_seconds > 0 and result.returncode == 1 and "raw/run/overwritten" in result.stderr
+        may_refuse = offset_seconds > 0 or has_outage
+        is_refused = may_refuse and result.returncode == 1 and "raw/run/overwritten" in result.stderr
         assert values == [(0, "good"), (0, "mistake" if is_refused else "good")], (
             f"--before {age} gave {describe_result(result)} and {values}"
         )

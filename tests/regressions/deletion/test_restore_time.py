@@ -1,4 +1,4 @@
-"""`restore --before` must select versions by the dates of `history`, whichever client's clock is wrong."""
+"""`restore --before` must select the right version or refuse the key, whichever client's clock is wrong."""
 
 import datetime
 import subprocess
@@ -18,7 +18,10 @@ def run_with_clock_offset(pool, offset_seconds, *arguments):
 
 
 def test_restore_before_keeps_named_version(is_control):
-    """The second version's request id predates its `modified_at`. `--control` uses correct clocks."""
+    """The second version's request id predates its `modified_at`, which `--trust-dates` compares.
+
+    `--control` uses correct clocks.
+    """
     with Pool(timeout="60s") as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
@@ -27,7 +30,7 @@ def test_restore_before_keeps_named_version(is_control):
         run_with_clock_offset(pool, 0 if is_control else 5, "put", "-", "lab-00:raw/unrelated")
         pool.save_value(ADDRESS, "second")
         (date,) = (row["modified"] for row in pool.query_checked("history", ADDRESS) if row["version"] == 2)
-        pool.run_checked("restore", ADDRESS, "--before", date)
+        pool.run_checked("restore", ADDRESS, "--before", date, "--trust-dates")
         assert pool.get_value(ADDRESS, None, "60s") == (0, "first"), f"version 2 of {date} was not undone"
 
 

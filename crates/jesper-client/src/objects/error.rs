@@ -31,7 +31,7 @@ pub enum ObjectError {
     #[error("{} has no such earlier value; `jesper history` lists its versions", format_key(.0))]
     NoEarlierValue(Key),
     #[error(
-        "cannot determine whether version {version} of {} was written before that time, because clients' clocks disagree; the key keeps its state, so select a version by its number in `jesper history`",
+        "cannot determine whether version {version} of {} was saved before that time, so the key keeps its state; give a time further from that version, select it by its number, or compare the dates of `jesper history` with --trust-dates (Python: trust_dates=True)",
         format_key(key)
     )]
     AmbiguousDate { key: Key, version: u64 },

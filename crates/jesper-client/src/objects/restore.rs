@@ -33,17 +33,19 @@ pub enum RestoreTarget {
     /// The last value of a deleted key. A live key stays unchanged.
     Undeleted,
     Version(u64),
-    /// The last version that was written before this time, by the owner's clocks. A key with a version whose
-    /// dates contradict each other can fail with [`ObjectError::AmbiguousDate`].
+    /// The last version that was saved before this time, whatever its author's clock showed. A key with a version
+    /// too close to the time fails with [`ObjectError::AmbiguousDate`].
     Before(SystemTime),
     /// As [`Self::Before`], for a time that is derived from this client's clock, such as now minus an age.
     BeforeLocalTime(SystemTime),
+    /// The last version whose [`ObjectInfo::get_modified_time`] is before this time. Clients' clocks give those dates.
+    DatedBefore(SystemTime),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestoreOptions {
     pub target: RestoreTarget,
-    /// Deletes a key that had no value at the time of [`RestoreTarget::Before`].
+    /// Deletes a key that had no value at the time that `target` names.
     pub deletes_newer_keys: bool,
     /// Reports the outcome without writing.
     pub is_dry_run: bool,
@@ -112,11 +114,7 @@ impl Client {
     }
 
     fn create_restore_context(&self, options: RestoreOptions) -> RestoreContext {
-        let time = match options.target {
-            RestoreTarget::Before(time) => Some(RestoreTime::new(&self.records, time, false)),
-            RestoreTarget::BeforeLocalTime(time) => Some(RestoreTime::new(&self.records, time, true)),
-            _ => None,
-        };
+        let time = RestoreTime::from_target(&self.records, options.target);
         RestoreContext { buffer_permits: Semaphore::new(MAX_BUFFERED_BYTES), time }
     }
 

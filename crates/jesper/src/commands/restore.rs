@@ -27,19 +27,28 @@ pub struct Arguments {
     /// Restore version N
     #[arg(long, value_name = "N", conflicts_with = "before", value_parser = clap::value_parser!(u64).range(1..))]
     version: Option<u64>,
-    /// Restore the last version written before TIME: 2027-01-08T14:30:00Z, or an age such as 2h
+    /// Restore the last version saved before TIME: 2027-01-08T14:30:00Z, or an age such as 2h
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     before: Option<RestoreTarget>,
     /// Also delete the keys that had no value at TIME
     #[arg(long, requires = "before", conflicts_with = "version")]
     delete: bool,
+    /// Compare TIME with the dates of `jesper history`, which clients' clocks give, and refuse no key as ambiguous
+    #[arg(long, requires = "before", conflicts_with = "version")]
+    trust_dates: bool,
     /// Print what would be restored, and change nothing
     #[arg(short = 'n', long)]
     dry_run: bool,
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
-    let Arguments { address, recursive, version, before, delete, dry_run } = arguments;
+    let Arguments { address, recursive, version, before, delete, trust_dates, dry_run } = arguments;
+    let before = before.map(|target| match target {
+        RestoreTarget::Before(time) | RestoreTarget::BeforeLocalTime(time) if trust_dates => {
+            RestoreTarget::DatedBefore(time)
+        }
+        target => target,
+    });
     let default_target = if recursive { RestoreTarget::Undeleted } else { RestoreTarget::Previous };
     let target = version.map(RestoreTarget::Version).or(before).unwrap_or(default_target);
     let options = RestoreOptions { target, deletes_newer_keys: delete, is_dry_run: dry_run };
@@ -96,10 +105,9 @@ async fn restore_recursively(
         return Err(ExitCode::Absent.with_message(format!("no key matches {address}")));
     }
     if kept_count > 0 {
-        let hint = if matches!(options.target, RestoreTarget::Before(_) | RestoreTarget::BeforeLocalTime(_)) {
-            "; --delete deletes them"
-        } else {
-            ""
+        let hint = match options.target {
+            RestoreTarget::Undeleted | RestoreTarget::Version(_) => "",
+            _ => "; --delete deletes them",
         };
         eprintln!("warning: {kept_count} keys have no such value, and stay as they are{hint}");
     }
@@ -109,7 +117,9 @@ async fn restore_recursively(
         return Err(anyhow::Error::new(error).context(message));
     }
     if ambiguous_count > 0 {
-        bail!("{ambiguous_count} of {key_count} keys are not restored, because their dates are ambiguous");
+        bail!(
+            "{ambiguous_count} of {key_count} keys are not restored, because their dates are ambiguous; see --trust-dates"
+        );
     }
     if purged_count > 0 {
         let message =

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use jesper_client::{CHUNK_BYTES, Client, WriteOptions};
 use jesper_types::{Key, Operation};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::data::generate_bytes;
 use crate::harness::{TestPool, wait_until};
@@ -86,11 +86,12 @@ fn recursive_restore_undoes_a_mass_delete_and_returns_to_a_time() {
     assert_eq!(list_values(&pool), ["run/b=3", "run2=2"]);
     run_restore(&[]).assert_success();
     assert_eq!(list_values(&pool), ["run/a=2", "run/b=3", "run/c=1", "run/new=2", "run/old=1", "run2=2"]);
-    assert_eq!(run_restore(&["--before", &time]).parse_json_lines().len(), 2);
+    assert_eq!(run_restore(&["--before", &time, "--trust-dates"]).parse_json_lines().len(), 2);
     assert_eq!(list_values(&pool), ["run/a=1", "run/b=1", "run/c=1", "run/new=2", "run/old=1", "run2=2"]);
 
     pool.run(0, &["rm", "--purge", "lab-00:raw/run/a"]).assert_success();
-    run_restore(&["--before", &time, "--delete"]).assert_failure(3, "1 of 5 keys cannot be restored");
+    run_restore(&["--before", &time, "--trust-dates", "--delete"])
+        .assert_failure(3, "1 of 5 keys cannot be restored");
     assert_eq!(list_values(&pool), ["run/b=1", "run/c=1", "run2=2"]);
 }
 
@@ -106,6 +107,21 @@ fn restore_undoes_a_put_after_a_delete_and_its_own_restoration() {
     pool.run(0, &["restore", address]).assert_success();
     assert!(list_values(&pool).is_empty());
     pool.run(0, &["restore", address, "--before", "3m"]).assert_failure(2, "ambiguous");
+    pool.run(0, &["restore", address, "--trust-dates"]).assert_failure(2, "--before");
+}
+
+#[tokio::test]
+async fn restore_refuses_a_version_at_the_time_unless_dates_are_trusted() {
+    let (pool, address) = (TestPool::start_with_namespaces(), "lab-00:raw/a");
+    put_value(&pool, address, "1");
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let saved = client.put(&Key::new("raw", "a").unwrap(), "2").await.unwrap();
+    let time = SystemTime::UNIX_EPOCH + Duration::from_micros(saved.header.modified_at);
+    let command = format!("restore {address} --before {}", humantime::format_rfc3339_micros(time));
+    pool.run_line(0, &command).assert_failure(1, "--trust-dates");
+    assert_eq!(list_values(&pool), ["a=2"]);
+    pool.run_line(0, &format!("{command} --trust-dates")).assert_success();
+    assert_eq!(list_values(&pool), ["a=1"]);
 }
 
 #[tokio::test]
@@ -121,18 +137,24 @@ async fn restore_before_a_time_tolerates_fast_and_slow_clients() {
     };
     put_with_clock("fast", 280).await;
     put_with_clock("correct", 0).await;
-    // Members attest an age with a delay.
-    let list_deleted_keys = |time: SystemTime| {
-        let time = humantime::format_rfc3339_micros(time).to_string();
-        let command = format!("restore -r lab-00:raw --before {time} --delete --dry-run");
-        pool.list_field(&command, "key")
+    let list_deleted_keys = |time: SystemTime, options: &str| {
+        let time = humantime::format_rfc3339_micros(time);
+        let output =
+            pool.run_line(0, &format!("restore -r lab-00:raw --before {time} --delete -n --json{options}"));
+        (output.exit_code == Some(0))
+            .then(|| Value::from_iter(output.parse_json_lines().iter().map(|row| row["key"].clone())))
     };
-    wait_until("both keys count as written before now", || list_deleted_keys(SystemTime::now()) == json!([]));
+    // Members attest an age with a delay.
+    wait_until("both keys count as written before now", || {
+        list_deleted_keys(SystemTime::now(), "") == Some(json!([]))
+    });
     tokio::time::sleep(Duration::from_secs(5)).await;
     let time = SystemTime::now();
     tokio::time::sleep(Duration::from_secs(10)).await;
     put_with_clock("new", 0).await;
-    assert_eq!(list_deleted_keys(time), json!(["new"]));
+    assert_eq!(list_deleted_keys(time, ""), Some(json!(["new"])));
+    // Each version has inherited the fast client's date.
+    assert_eq!(list_deleted_keys(time, " --trust-dates"), Some(json!(["correct", "fast", "new"])));
     // This version looks like one of a correct client whose age omits an outage.
     put_with_clock("delayed", -280).await;
     let time = humantime::format_rfc3339_micros(time);
