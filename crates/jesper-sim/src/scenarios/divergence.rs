@@ -60,6 +60,8 @@ pub fn reuse_witnesses_in_second_seal(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
+    // The seals carry the writer's forged receipt, for which it would rightly take a new incarnation.
+    simulation.nodes[writers[0]].has_lied = true;
     let [first_seal, second_seal] = [1000, 2000].map(|term_number| sign_forced_seal(simulation, term_number));
     let nodes = Vec::from_iter(0..simulation.nodes.len());
     for &index in nodes.iter().filter(|index| **index != writers[0]) {
