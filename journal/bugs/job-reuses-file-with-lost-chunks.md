@@ -7,5 +7,5 @@
   If that check fails, it reuses the version as before.
 - **Cost:** One listing of shards per reused large file, and after such a loss one read per chunk. Not measured.
 - **Test:** `a_submission_after_a_loss_uploads_an_incomplete_file_again`. It purges the chunk after a real possible loss.
-- **Open, found by another model:** a resubmission of the same job skips `upload_files`, and with it this check, as on 0.4.0. Submitting the file under another job name repairs it.
-  No fix was attempted. `test_resubmitted_job_keeps_lost_file` is expected to fail.
+- **Sibling, found by another model:** a resubmission of the same job skipped `upload_files`, and with it this check. A specification now counts as
+  current only if its files have all their chunks (`test_resubmitted_job_keeps_lost_file`).

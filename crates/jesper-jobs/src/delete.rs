@@ -74,12 +74,19 @@ impl JobStore {
         }
     }
 
-    /// Returns whether job `id` has a specification that pins the current version of each uploaded file.
+    /// Returns whether job `id` has a specification that pins the current version of each uploaded file, and
+    /// none of those has lost a chunk.
     pub async fn has_current_spec(&self, id: JobId) -> Result<bool> {
-        match self.read_record(JobRecord::Spec(id)).await? {
-            Some((spec, _)) => self.are_files_current(&spec).await,
-            None => Ok(false),
+        let Some((spec, _)) = self.read_record(JobRecord::Spec(id)).await? else { return Ok(false) };
+        for file in list_uploaded_files(&spec) {
+            // An unavailable shard proves no loss, and a missing file is not current.
+            if let Ok(info) = self.client.get_info(self.client.lab(), &file.key).await
+                && self.client.has_lost_chunk(&info).await.unwrap_or(false)
+            {
+                return Ok(false);
+            }
         }
+        self.are_files_current(&spec).await
     }
 
     /// Purges what a scheduler, which has just stopped running job `id`, has saved after the job's deletion.

@@ -6,8 +6,6 @@
 import os
 import time
 
-import pytest
-
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
 from regressions.harness.possible_loss import erase_disks_and_accept_loss
@@ -19,7 +17,6 @@ LAYOUT = ["--labs=16", "--first-lab-nodes=2", "--nodes-per-lab=1", "--limit=spli
 SUBMISSION = ["job", "submit", "--wrap=sleep 2; cksum /job/table.bin", "--file=table.bin", "--attempts=1", "--name=sum"]
 
 
-@pytest.mark.xfail(strict=False, reason="a job with a current specification skips the check of its files' chunks")
 def test_resubmitted_job_keeps_lost_file(is_control):
     with Pool(*LAYOUT) as pool:
         pool.start_all()
