@@ -12,3 +12,5 @@
 - **Remaining, by reading:** A loss that undoes the closing of a marker lets a collector abort an upload whose manifest is already in the network.
   If the key's shard has no loss, that manifest can apply and be confirmed between the collector's read of the history and its purges.
 - **Test:** `test_lost_abort_confirms_unpurged_chunks`, which resumes the upload in a new gateway. A user without `purge` stands for the suspended process.
+- **Later:** [The remaining case is fixed](../chunk-removal.md). `test_upload_saves_lost_chunks` had come to accept the error for a lost marker, so it guarded no check of chunks.
+  It now loses only the chunks' shard, and both its variants fail without that check.

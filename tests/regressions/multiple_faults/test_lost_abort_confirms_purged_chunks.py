@@ -31,11 +31,7 @@ def check_puts_after_lost_abort(is_control, has_lagging_chunk_replica):
     with Pool(*LAYOUT, timeout="60s", is_text=False) as pool:
         enable_firewall(pool)
         pool.start_all()
-        # `_namespaces` sorts between `_chunks` and `_uploads`, so the split separates those.
-        for name in ["raw", *(f"namespace-{index}" for index in range(80))]:
-            pool.run_checked("namespace", "create", name)
-        if not wait_until(lambda: is_separate_from_chunks(pool, MARKER_ADDRESS), 60):
-            raise MissedTriggerError("the shards of the markers and the chunks share a replica")
+        separate_markers_from_chunks(pool)
 
         def count_chunks():
             return len(pool.query_checked("ls", "lab-00:_chunks/"))
@@ -60,6 +56,14 @@ def check_puts_after_lost_abort(is_control, has_lagging_chunk_replica):
         exit_codes = [upload.returncode for upload in uploads]
         assert set(exit_codes) == {4}, f"expected exit code 4 for each put; got {exit_codes} and {outputs}"
         assert pool.query_checked("ls", "lab-00:raw/", config=pool.create_client("lab-00")) == []
+
+
+def separate_markers_from_chunks(pool):
+    # `_namespaces` sorts between `_chunks` and `_uploads`, so the split separates those.
+    for name in ["raw", *(f"namespace-{index}" for index in range(80))]:
+        pool.run_checked("namespace", "create", name)
+    if not wait_until(lambda: is_separate_from_chunks(pool, MARKER_ADDRESS), 60):
+        raise MissedTriggerError("the shards of the markers and the chunks share a replica")
 
 
 def start_paused_put(pool, address):
