@@ -168,11 +168,19 @@ fn create_requester_client(pool: &JobPool) -> RecordClient {
 }
 
 fn save_receipt(pool: &JobPool, client: &RecordClient, result: Signed<WorkResult>) {
+    write_receipt(pool, client, result).unwrap();
+}
+
+fn write_receipt(
+    pool: &JobPool,
+    client: &RecordClient,
+    result: Signed<WorkResult>,
+) -> jesper_client::Result<()> {
     let receipt =
         WorkReceipt::countersign(result, false, &pool.node_configs[0].secret_key, pool.get_pool_id());
     let (key, operation) =
         (receipt.result().task.get_receipt_key(), receipt.create_put(&client.get_membership()));
-    pool.runtime.block_on(client.write(key, operation, Default::default())).unwrap();
+    pool.runtime.block_on(client.write(key, operation, Default::default())).map(drop)
 }
 
 /// Runs task `index` on lab 1, with another definition for each `lease_id`. Returns `None` if the credit is exhausted.
@@ -226,21 +234,26 @@ fn one_receipt_settles_unlimited_work() {
     assert!((31..=32).contains(&run_count), "expected at most 32 unaccepted runs; got {run_count}");
 }
 
-/// An open bug: a worker cannot tell an honest rerun from a run whose receipt goes to an accomplice.
+/// A worker cannot tell an honest rerun from a run whose receipt goes to an accomplice of the requester. That needs
+/// both their signatures, and counts each task once.
 #[test]
-#[should_panic(expected = "without a receipt of its own")]
-fn receipt_for_another_lab_settles_batch() {
+fn receipt_for_another_lab_settles_batch_and_counts_once() {
+    const TASK_COUNT: u32 = 40;
     let pool = JobPool::start(|layout| layout.node_options.jobs.max_unaccepted_results = 32);
     let (client, accomplice) = (create_requester_client(&pool), &pool.node_configs[2]);
-    for index in 0..64 {
+    for index in 0..TASK_COUNT {
         wait_until("the worker runs another lease", || {
-            let Some(result) = run_lease(&pool, &client, index, index.into()) else { return false };
-            let result = WorkResult { worker: accomplice.get_node_id(), ..result.payload };
+            let Some(own_result) = run_lease(&pool, &client, index, index.into()) else { return false };
+            let result = WorkResult { worker: accomplice.get_node_id(), ..own_result.payload };
+            let forged = Signed { payload: result, ..own_result.clone() };
+            let error = write_receipt(&pool, &client, forged).unwrap_err().to_string();
+            assert!(error.contains("worker's signature"), "{error}");
             save_receipt(&pool, &client, accomplice.secret_key.sign(pool.get_pool_id(), result));
+            write_receipt(&pool, &client, own_result).unwrap_err();
             true
         });
     }
-    panic!("the worker has run 64 tasks without a receipt of its own, although max_unaccepted_results is 32");
+    assert_eq!(pool.get_accepted_counts(), [0, 0, TASK_COUNT.into(), 0, 0, 0]);
 }
 
 /// Answers every lease of `requester` at once with a wrong output, signed with `signing_key`.
