@@ -12,3 +12,4 @@
 - **Tests:** `test_failed_completion_replaces_readable_value` and the scenario `deliver_manifest_after_chunk_loss`, which now requires the old value.
   `test_manifest_reaches_intact_shard_after_chunk_loss` shows the open case, and is expected to fail. `test_retried_completion_confirms_lost_chunks` needs
   an applied manifest, so it now uses that case too.
+- **Later:** The open case is now [a stated condition](../chunk-removal.md#what-cannot-be-prevented). `test_retried_completion_confirms_lost_chunks` checks it, and replaces the expected failure.

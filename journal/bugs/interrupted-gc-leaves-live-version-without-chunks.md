@@ -18,3 +18,4 @@
   that timed out. With more keys the replicas reported full disks, which was not investigated. A blocked purge is worse than this bug, so the change is not kept.
 - **Why no variant is safe, by reading:** An expiry of a live key's short manifest always raises its charge. Replicas of 0.4.0 restore the allowance only at a
   restart or below the quota, and no message reports what remains. A fix needs a new rule on the replicas, or manifests that prepay their expiry.
+- **Final fix:** [manifests prepay their expiry](../chunk-removal.md), and chunks never go first.

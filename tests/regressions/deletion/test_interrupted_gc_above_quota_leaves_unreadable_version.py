@@ -5,7 +5,6 @@ readable. `--control` leaves the burst out.
 import os
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB, MissedTriggerError, require_within, wait_until
@@ -13,7 +12,6 @@ from regressions.harness.support import MIB, MissedTriggerError, require_within,
 ADDRESSES = [f"lab-00:raw/{index:02}" for index in range(30)]
 
 
-@pytest.mark.xfail(reason="open bug", strict=False)
 def test_interrupted_gc_above_quota_leaves_unreadable_version(is_control):
     limits = ["--tier=0,40MB,1000", "--limit=split_byte_count=40MB"]
     with Pool("--labs=6", "--nodes-per-lab=1", *limits, timeout="60s", is_text=False) as pool:

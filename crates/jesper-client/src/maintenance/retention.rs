@@ -17,7 +17,6 @@ use jesper_types::{
 };
 
 use super::RetentionReport;
-use crate::objects::UploadId;
 use crate::{
     AgeVerifier, Client, Consistency, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot,
 };
@@ -26,7 +25,6 @@ const BATCH_KEY_COUNT: usize = 1024;
 const MAX_READS_IN_FLIGHT: usize = 256;
 /// Bounds what a pass can still remove once its period is extended.
 const MAX_EXPIRIES_IN_FLIGHT: usize = 128;
-const MAX_UPLOADS_IN_FLIGHT: usize = 32;
 /// A shard's size reaches every node within this time.
 const USAGE_PROPAGATION_US: u64 = 5_000_000;
 
@@ -221,43 +219,28 @@ impl Remover<'_> {
     /// Returns the numbers of values and bytes removed.
     async fn expire_versions(&self, candidates: Candidates) -> ObjectResult<(u64, u64)> {
         let (key, headers) = (&candidates.latest.key, candidates.versions);
-        let mut upload_ids = self.client.list_exclusive_uploads(&headers).await?;
         if self.is_period_extended().await? {
             return Ok((0, 0));
         }
         let byte_count = headers.iter().map(|header| u64::from(header.value_size)).sum();
-        let write_expiry = || {
-            let versions = split_into_runs(&headers).map(get_version_range).collect();
-            self.client.write_record(key, Operation::Expire { versions, byte_count }, Condition::Always)
-        };
-        let (mut result, mut chunk_bytes) = (write_expiry().await, 0);
-        // Far above the quota, an expiry must free more than its header takes, and a manifest can be smaller.
-        if matches!(result, Err(Error::QuotaExceeded(_))) && !upload_ids.is_empty() {
-            chunk_bytes = self.purge_uploads(key, std::mem::take(&mut upload_ids)).await?;
-            result = write_expiry().await;
-        }
-        match result {
+        let versions = split_into_runs(&headers).map(get_version_range).collect();
+        match self
+            .client
+            .write_record(key, Operation::Expire { versions, byte_count }, Condition::Always)
+            .await
+        {
             Ok(_) => {
-                chunk_bytes += self.purge_uploads(key, upload_ids).await?;
+                let chunk_bytes = self.client.finish_expiry(key, &headers).await?;
                 Ok((headers.iter().filter(|header| header.is_live).count() as u64, byte_count + chunk_bytes))
             }
             // The writer refuses versions that a concurrent pass or purge has already removed.
-            Err(Error::InvalidArgument(_)) => Ok((0, chunk_bytes)),
+            Err(Error::InvalidArgument(_)) => Ok((0, 0)),
             Err(error @ Error::QuotaExceeded(_)) => {
                 self.quota_error.get_or_init(|| error);
-                Ok((0, chunk_bytes))
+                Ok((0, 0))
             }
             Err(error) => Err(error.into()),
         }
-    }
-
-    /// Returns the bytes removed.
-    async fn purge_uploads(&self, key: &Key, ids: Vec<UploadId>) -> ObjectResult<u64> {
-        stream::iter(ids)
-            .map(|id| self.client.purge_upload(key, id))
-            .buffer_unordered(MAX_UPLOADS_IN_FLIGHT)
-            .try_fold(0, |total, byte_count| future::ok(total + byte_count))
-            .await
     }
 
     async fn is_period_extended(&self) -> ObjectResult<bool> {

@@ -7,7 +7,7 @@ use jesper_types::NodeId;
 use tokio::time::Instant;
 
 use super::{DEFAULT_UPLOAD_IDLE_TIMEOUT, RetentionReport};
-use crate::{Client, ObjectResult};
+use crate::{Client, ObjectResult, UncertainUploads, UploadReport};
 
 /// How often the service reads the namespace settings.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -103,7 +103,17 @@ async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) ->
             )
             .await;
     }
-    let pass = client.collect_uploads(DEFAULT_UPLOAD_IDLE_TIMEOUT);
+    let pass = async {
+        let UploadReport { byte_count, uncertain_count } =
+            client.collect_uploads_with(DEFAULT_UPLOAD_IDLE_TIMEOUT, UncertainUploads::Keep).await?;
+        if uncertain_count > 0 {
+            tracing::warn!(
+                uncertain_count,
+                "uploads from before a possible loss stay until `jesper gc --force`"
+            );
+        }
+        Ok(byte_count)
+    };
     schedule.run_if_due("upload collection".into(), role.scale_interval(UPLOAD_PASS_INTERVAL), pass).await;
     let pass = client.finish_purges();
     schedule.run_if_due(PURGE_TASK.into(), role.scale_interval(PURGE_PASS_INTERVAL), pass).await;

@@ -3,14 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RecordHeader, ShardId};
+use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RECEIPTS_NAMESPACE, RecordHeader, ShardId};
 
 use super::manifest::{ChunkKeys, ChunkReference, ManifestStep};
 use super::part::SavedChunk;
-use super::{Client, MAX_CHUNKS_IN_FLIGHT, Object, ObjectError, ObjectInfo, ObjectResult, Upload, UploadId};
+use super::references::list_retained_uploads;
+use super::{
+    Client, Envelope, MAX_CHUNKS_IN_FLIGHT, ObjectError, ObjectInfo, ObjectResult, Upload, UploadId,
+};
 use crate::{Consistency, Error, ReadOptions};
 
 const MAX_HEADER_READS_PER_VALUE: usize = 32;
+const MAX_HISTORIES_IN_FLIGHT: usize = 256;
 const MAX_VALUES_IN_FLIGHT: usize = 16;
 const MAX_SHARDS_IN_FLIGHT: usize = 16;
 
@@ -87,6 +91,64 @@ impl Client {
         Ok(self.records().list_possible_losses(&shards).iter().map(|loss| loss.get_id()).collect())
     }
 
+    /// Returns the retained versions of this lab that lack a chunk, by key and newest first. It reads nothing
+    /// unless the lab has had a possible loss, and then every header of its values and their chunks.
+    pub async fn list_incomplete_versions(&self) -> ObjectResult<Vec<ObjectInfo>> {
+        // The watermarks of this session can be lost heads.
+        let client = &self.new_session();
+        let shards = client.records().list_shards(self.lab(), &KeyRange::full()).await?;
+        if client.records().list_possible_losses(&shards).is_empty() {
+            return Ok(Vec::new());
+        }
+        let [chunks, receipts] = [CHUNKS_NAMESPACE, RECEIPTS_NAMESPACE].map(Key::get_namespace_range);
+        let ranges = [
+            (Some(Vec::new()), Some(chunks.start)),
+            (chunks.end, Some(receipts.start)),
+            (receipts.end, None),
+        ]
+        .map(|(start, end)| KeyRange { start: start.expect("a namespace's range has an end"), end });
+        stream::iter(ranges)
+            .flat_map(|range| client.list_headers(self.lab(), range, u64::MAX, true))
+            .try_filter(|latest| future::ready(latest.has_values()))
+            .map_ok(|latest| client.list_chunked_versions(latest))
+            .try_buffered(MAX_HISTORIES_IN_FLIGHT)
+            .map_ok(|headers| stream::iter(headers).map(Ok))
+            .try_flatten()
+            .map_ok(|header| client.find_incomplete_version(header))
+            .try_buffered(MAX_VALUES_IN_FLIGHT)
+            .try_filter_map(future::ok)
+            .try_collect()
+            .await
+    }
+
+    /// Returns the retained versions of the key of `latest` that have a manifest.
+    async fn list_chunked_versions(&self, latest: RecordHeader) -> ObjectResult<Vec<RecordHeader>> {
+        if latest.retained_bytes == u64::from(latest.value_size) {
+            return Ok(Vec::from_iter(Envelope::from_header(&latest).upload_id.map(|_| latest)));
+        }
+        let _permit = self.acquire_history_permit(&latest, 1).await;
+        let history = self.read_saved_history(&latest.key).await?;
+        Ok(list_retained_uploads(&history).into_iter().map(|(header, _)| header.clone()).collect())
+    }
+
+    /// Describes the chunked version `header` if it is retained and lacks a chunk.
+    async fn find_incomplete_version(&self, header: RecordHeader) -> ObjectResult<Option<ObjectInfo>> {
+        let info = self.describe_header(self.lab(), header);
+        match self.require_chunks(info.clone()).await {
+            Ok(()) => Ok(None),
+            // A removal is saved before its chunks are purged, so this read shows a concurrent one.
+            Err(
+                ObjectError::Malformed { .. }
+                | ObjectError::Missing { .. }
+                | ObjectError::VersionRemoved { .. },
+            ) => {
+                let latest = self.get_header(self.lab(), info.key()).await?;
+                Ok(latest.is_some_and(|latest| !latest.is_removed(info.header.version)).then_some(info))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns whether a possible loss in `_chunks` has removed a chunk of this lab's version `info`.
     pub async fn has_lost_chunk(&self, info: &ObjectInfo) -> ObjectResult<bool> {
         let Some(id) = info.upload_id else { return Ok(false) };
@@ -124,9 +186,7 @@ impl Client {
     /// Fails with [`ObjectError::Malformed`] if a value of this lab's `headers` has lost a chunk.
     pub(crate) async fn require_complete_values(&self, headers: Vec<RecordHeader>) -> ObjectResult<()> {
         let check_value = |header| async move {
-            let info = self.describe_header(self.lab(), header);
-            let Some(upload_id) = info.upload_id.filter(|_| info.header.is_live) else { return Ok(()) };
-            match async { self.require_chunks(self.open_stored(info).await?, upload_id).await }.await {
+            match self.require_chunks(self.describe_header(self.lab(), header)).await {
                 // A concurrent purge is no loss.
                 Err(ObjectError::Missing { .. } | ObjectError::VersionRemoved { .. }) => Ok(()),
                 result => result,
@@ -136,7 +196,9 @@ impl Client {
     }
 
     /// Reads only the header of a data chunk, unless that differs from the manifest.
-    async fn require_chunks(&self, object: Object, upload_id: UploadId) -> ObjectResult<()> {
+    async fn require_chunks(&self, info: ObjectInfo) -> ObjectResult<()> {
+        let Some(upload_id) = info.upload_id.filter(|_| info.header.is_live) else { return Ok(()) };
+        let object = self.open_stored(info).await?;
         let (object, keys) = (&object, &ChunkKeys::new(object.info.key(), upload_id));
         let check_chunk = |reference: ChunkReference| async move {
             let key = keys.build_chunk_key(reference.name);

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_types::{CHUNKS_NAMESPACE, Hash, Key, KeyRange, decode, hash_object};
+use jesper_types::{CHUNKS_NAMESPACE, Hash, Key, KeyRange, MAX_METADATA_BYTES, encode, hash_object};
 
 /// The plaintext bytes in every data chunk but the last of a part.
 pub const CHUNK_BYTES: usize = 1 << 20;
@@ -16,6 +16,10 @@ pub const CHUNK_BYTES: usize = 1 << 20;
 pub(crate) const STRIPE_COUNT: u8 = 16;
 /// The most nested reference lists that a reader follows.
 const MAX_MANIFEST_DEPTH: usize = 4;
+/// Follows the list of a manifest, and precedes its zeros. A manifest of version 1 ends with its list.
+const MANIFEST_VERSION: u8 = 2;
+/// What an expiry can add to its key's charge besides the key: the longest metadata, and a header with 40 ranges.
+const MAX_EXPIRY_BYTES: usize = MAX_METADATA_BYTES + 1024;
 
 /// Identifies one upload. No two records share an upload, and so none share a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -60,6 +64,26 @@ pub(crate) enum ManifestStep {
     Index(ChunkReference),
     /// The given bytes of this chunk's plaintext come next.
     Data(ChunkReference, Range<usize>),
+}
+
+/// Returns the value of a record of `key` that lists `references`.
+///
+/// Far above its quota, a lab can save only an expiry that frees more than it adds. The chunks do not count, because
+/// they are other records and must outlive the expiry. So the manifest is padded to the size of one.
+pub(crate) fn encode_manifest(key: &Key, references: &[ChunkReference]) -> Vec<u8> {
+    let mut manifest = encode(&(references, MANIFEST_VERSION));
+    manifest.resize(manifest.len().max(MAX_EXPIRY_BYTES + key.as_bytes().len()), 0);
+    manifest
+}
+
+/// Decodes a manifest of any version, or an index chunk.
+fn decode_references(mut encoded: &[u8]) -> Option<Vec<ChunkReference>> {
+    let references = BorshDeserialize::deserialize(&mut encoded).ok()?;
+    match encoded {
+        [] => Some(references),
+        [MANIFEST_VERSION, padding @ ..] if padding.iter().all(|&byte| byte == 0) => Some(references),
+        _ => None,
+    }
 }
 
 impl ChunkKeys {
@@ -114,7 +138,7 @@ impl ManifestCursor {
 
     /// Descends into an encoded reference list that must cover `size` bytes. The error names the defect.
     pub(crate) fn push_list(&mut self, encoded: &[u8], size: u64) -> Result<(), &'static str> {
-        let list: Vec<ChunkReference> = decode(encoded).map_err(|_| "its manifest does not decode")?;
+        let list = decode_references(encoded).ok_or("its manifest does not decode")?;
         let is_valid = |chunk: &ChunkReference| {
             chunk.name.stripe < STRIPE_COUNT
                 && chunk.size > 0
@@ -168,7 +192,7 @@ impl FromStr for UploadId {
 
 #[cfg(test)]
 mod tests {
-    use jesper_types::encode;
+    use jesper_types::{MAX_KEY_BYTES, Mutation, Operation, VersionRange};
 
     use super::*;
 
@@ -202,6 +226,42 @@ mod tests {
             }
             assert_eq!(offsets, Vec::from_iter(start..end));
         }
+    }
+
+    #[test]
+    fn both_versions_match_the_golden_bytes() {
+        let (key, references) = (Key::new("raw", "a").unwrap(), vec![create_reference(3, 5, false)]);
+        let list = format!("0100000000{}03000000{}050000000000000000", "00".repeat(8), "00".repeat(32));
+        let decode_hex = |trailer| decode_references(&hex::decode(format!("{list}{trailer}")).unwrap());
+        let padded = format!("02{}", "00".repeat(5120 + key.as_bytes().len() - list.len() / 2 - 1));
+        assert_eq!(hex::encode(encode_manifest(&key, &references)), format!("{list}{padded}"));
+        for trailer in ["", "02", &padded] {
+            assert_eq!(decode_hex(trailer), Some(references.clone()));
+        }
+        for trailer in ["00", "03", "020001"] {
+            assert_eq!(decode_hex(trailer), None);
+        }
+    }
+
+    #[test]
+    fn the_expiry_of_a_manifest_does_not_raise_the_charge() {
+        let key = Key::new("raw", "k".repeat(MAX_KEY_BYTES - 4)).unwrap();
+        let apply = |operation, current: Option<&_>| {
+            let (author, request_id, hash, counter) = Default::default();
+            let mutation = Mutation { key: key.clone(), operation, author, request_id };
+            mutation.derive_header(current.map(|header| (header, hash)), counter, 0).unwrap()
+        };
+        let manifest = encode_manifest(&key, &[create_reference(0, 1, false)]);
+        let byte_count = manifest.len() as u64;
+        let first = apply(Operation::Put { value: manifest.into(), metadata: Vec::new() }, None);
+        let metadata = vec![0; MAX_METADATA_BYTES];
+        let mut latest = apply(Operation::Put { value: "v".into(), metadata }, Some(&first));
+        latest.version = 100;
+        latest.removed =
+            (1..40).map(|index| VersionRange { first: 2 * index + 1, last: 2 * index + 1 }).collect();
+        let versions = vec![VersionRange { first: 1, last: 1 }];
+        let amended = apply(Operation::Expire { versions, byte_count }, Some(&latest));
+        assert!(amended.compute_charge() <= latest.compute_charge());
     }
 
     #[test]

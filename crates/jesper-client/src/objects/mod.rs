@@ -47,7 +47,7 @@ pub use part::{Part, StagedPart};
 pub use read::{GetOptions, Version, VersionState};
 pub use restore::{Restoration, RestoreOptions, RestoreOutcome, RestoreTarget};
 use tokio::sync::Semaphore;
-pub use upload::{PendingUpload, Upload};
+pub use upload::{PendingUpload, UncertainUploads, Upload, UploadReport};
 pub use value::Object;
 pub use watch::{ChangeBatch, WatchCursor, WatchStart};
 pub use write::{PutOptions, Saved, StagedValue};

@@ -13,7 +13,7 @@ use jesper_types::{Key, Operation, RecordHeader};
 use super::manifest::{ChunkKeys, STRIPE_COUNT};
 use super::references::{list_retained_uploads, list_uploads_by_removal};
 use super::write::require_writable;
-use super::{Client, Envelope, ObjectError, ObjectResult, Saved, UploadId};
+use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
 use crate::ProvedPage;
 
 pub(super) const MAX_UPLOAD_PURGES_IN_FLIGHT: usize = 32;
@@ -45,21 +45,22 @@ impl Client {
 
     /// Removes the chunks that an interrupted purge of `key` has left, and no version. Returns the bytes removed.
     pub async fn finish_purge(&self, key: &Key) -> ObjectResult<u64> {
-        self.purge_removed_uploads(key, &self.read_saved_history(key).await?, 1).await
+        self.purge_removed_uploads(key, &self.read_saved_history(key).await?, |_| true).await
     }
 
     /// As [`Self::purge_if`], but also in a reserved namespace.
     pub(crate) async fn purge_versions(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
         let history = self.read_saved_history(key).await?;
         // This comes first, because the condition or the quota can refuse the write of a repeated purge.
-        self.purge_removed_uploads(key, &history, 1).await?;
+        self.purge_removed_uploads(key, &history, |_| true).await?;
         let saved = self.write_record(key, Operation::Purge, condition).await?;
         let next_version = history.get_latest().map_or(1, |latest| latest.header.version + 1);
         let retained_versions = list_retained_uploads(&history).into_iter().map(|(header, _)| header.version);
         let min_version = retained_versions.min().unwrap_or(next_version);
         if min_version < saved.header.version {
             let purge_uploads = async {
-                self.purge_removed_uploads(key, &self.read_saved_history(key).await?, min_version).await
+                let history = self.read_saved_history(key).await?;
+                self.purge_removed_uploads(key, &history, |version| version >= min_version).await
             };
             Box::pin(purge_uploads)
                 .await
@@ -68,44 +69,32 @@ impl Client {
         Ok(saved)
     }
 
-    /// Purges the chunks of the versions from `min_version` on that `history` lists as removed.
+    /// Removes the chunks of those `versions` of `key` whose expiry is saved. Returns the bytes removed.
+    pub(crate) async fn finish_expiry(&self, key: &Key, versions: &[RecordHeader]) -> ObjectResult<u64> {
+        let chunked = versions.iter().filter(|header| Envelope::from_header(header).upload_id.is_some());
+        let numbers: HashSet<_> = chunked.map(|header| header.version).collect();
+        if numbers.is_empty() {
+            return Ok(0);
+        }
+        let history = self.read_saved_history(key).await?;
+        self.purge_removed_uploads(key, &history, |version| numbers.contains(&version)).await
+    }
+
+    /// Purges the chunks of the selected versions that `history` lists as removed.
     async fn purge_removed_uploads(
         &self,
         key: &Key,
         history: &ProvedPage,
-        min_version: u64,
+        is_selected: impl Fn(u64) -> bool,
     ) -> ObjectResult<u64> {
         let uploads = list_uploads_by_removal(history, true).into_iter();
-        let ids =
-            Vec::from_iter(uploads.filter(|(header, _)| header.version >= min_version).map(|(_, id)| id));
+        let ids = Vec::from_iter(uploads.filter(|(header, _)| is_selected(header.version)).map(|(_, id)| id));
         let retained = &list_retained_uploads(history);
         stream::iter(ids)
             .map(|id| Box::pin(self.purge_chunks_except(key, id, retained)))
             .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
             .try_fold(0, |total, byte_count| future::ok(total + byte_count))
             .await
-    }
-
-    /// Returns the uploads of `headers`, which are versions of one key, that no other retained version refers to.
-    pub(crate) async fn list_exclusive_uploads(
-        &self,
-        headers: &[RecordHeader],
-    ) -> ObjectResult<Vec<UploadId>> {
-        if headers.iter().all(|header| Envelope::from_header(header).upload_id.is_none()) {
-            return Ok(Vec::new());
-        }
-        let versions: HashSet<_> = headers.iter().map(|header| header.version).collect();
-        let history = self.read_saved_history(&headers[0].key).await?;
-        let (selected, others): (Vec<_>, Vec<_>) = list_retained_uploads(&history)
-            .into_iter()
-            .partition(|(header, _)| versions.contains(&header.version));
-        let mut skipped_ids: HashSet<_> = others.into_iter().map(|(_, id)| id).collect();
-        Ok(selected.into_iter().rev().map(|(_, id)| id).filter(|id| skipped_ids.insert(*id)).collect())
-    }
-
-    /// Purges all records of upload `id` of `key`. Returns the bytes removed.
-    pub(crate) async fn purge_upload(&self, key: &Key, id: UploadId) -> ObjectResult<u64> {
-        self.purge_chunks(&ChunkKeys::new(key, id), &HashSet::new()).await
     }
 
     /// Purges one upload's records, except the chunks of `kept_part_ids`. Returns the bytes removed.

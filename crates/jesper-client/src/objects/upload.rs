@@ -18,6 +18,7 @@ use jesper_types::{
     Key, KeyRange, Operation, RecordHeader, RequestId, Salt, ShardId, UPLOADS_NAMESPACE, decode, encode,
 };
 
+pub use self::collector::{UncertainUploads, UploadReport};
 use self::completion::find_manifest;
 use super::cipher::RecordCipher;
 use super::manifest::ChunkKeys;
@@ -195,12 +196,13 @@ impl Upload {
     }
 
     /// Ends the upload and removes its chunks. Without the purge permission, that is left to the collector.
+    /// After a possible loss during the upload, it is left to [`UncertainUploads::Remove`].
     pub async fn abort(&self) -> ObjectResult<()> {
         if !self.client.replace_marker(&self.marker, OPEN_VERSION, State::Aborted).await? {
             Box::pin(self.abort_after_open_state()).await?;
         }
-        match self.purge_unreferenced_chunks().await {
-            Ok(_) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(()),
+        match self.purge_aborted_chunks().await {
+            Ok(()) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(()),
             Err(error) => Err(error),
         }
     }
@@ -234,7 +236,7 @@ impl Upload {
             if !is_closed {
                 // After a long pause, this process can have saved chunks that no marker leads the collector to.
                 if markers.any(|marker| marker.is_some_and(|marker| marker.state == State::Aborted)) {
-                    let _ = self.purge_unreferenced_chunks().await;
+                    let _ = self.purge_aborted_chunks().await;
                 }
                 return Err(not_open);
             }
@@ -255,9 +257,12 @@ impl Upload {
         self.marker.build_key()
     }
 
-    async fn purge_unreferenced_chunks(&self) -> ObjectResult<u64> {
+    async fn purge_aborted_chunks(&self) -> ObjectResult<()> {
         let history = self.client.read_saved_history(self.key()).await?;
-        self.client.purge_unreferenced_chunks(self.key(), self.id(), &history).await
+        if !self.client.is_upload_uncertain(&self.marker, &history).await? {
+            self.client.purge_unreferenced_chunks(self.key(), self.id(), &history).await?;
+        }
+        Ok(())
     }
 }
 

@@ -1,4 +1,4 @@
-//! The shard of an upload's chunks fails before the upload is completed.
+//! The shard of an upload's chunks or of its marker fails before the upload is completed.
 
 use std::{
     cell::Cell,
@@ -6,19 +6,22 @@ use std::{
     time::Duration,
 };
 
-use jesper_client::{Client, Environment, ObjectError, ObjectResult, PutOptions, UploadId};
+use jesper_client::{
+    Client, Environment, ObjectError, ObjectResult, PutOptions, UncertainUploads, UploadId, UploadReport,
+};
 use jesper_protocol::PeerMessage;
 use jesper_types::{
-    KeyRange, REPLICA_COUNT, ShardId,
-    wire::{Request, Response},
+    CHUNKS_NAMESPACE, Key, KeyRange, REPLICA_COUNT, ShardId,
+    wire::{Request, Response, WriteRequest},
 };
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use rand::{Rng, seq::SliceRandom};
 use tokio::task::JoinHandle;
 
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
+    config::Config,
     faults::Fault,
     network::{Endpoint, Payload},
     objects::{create_object_key, get_time},
@@ -31,6 +34,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     hide_chunk_loss_from_uploader,
     resume_confirmed_upload_after_chunk_loss,
     complete_upload_with_minimal_quorum,
+    remove_upload_after_marker_loss after set_many_labs,
+    abandon_upload_after_marker_loss after set_many_labs,
 ];
 
 const OLD_VALUE: &[u8] = b"the old value, which has a chunk";
@@ -67,13 +72,7 @@ pub fn hide_chunk_loss_from_uploader(simulation: &mut Simulation, roles: Roles) 
 /// No attempt to write the manifest reaches its shard until its chunk is lost. The old value must then stay current.
 pub fn deliver_manifest_after_chunk_loss(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let (upload, holders) = start_losable_upload(simulation)?;
-    simulation.network.rewrite = Some(Box::new(|packet| {
-        if let Payload::Request(_, Request::Write(write)) = &mut packet.payload
-            && write.key == create_object_key(0)
-        {
-            write.shard = ShardId::default();
-        }
-    }));
+    simulation.delay_writes(|write| write.key == create_object_key(0));
     *upload.phase.lock() = Phase::Completing;
     simulation.run_for(5 * SECOND)?;
     destroy_holders(simulation, roles, &holders)?;
@@ -122,22 +121,125 @@ pub fn complete_upload_with_minimal_quorum(simulation: &mut Simulation, roles: R
     let mut members = simulation.create_chunk_shard()?.1.to_vec();
     members.push(roles.writers[0]);
     members.shuffle(&mut simulation.rng);
-    let upload = simulation.start_paused_upload()?;
+    let upload = simulation.start_paused_upload(create_object_key(0))?;
     members[..2].iter().for_each(|&index| simulation.crash_node(index, false));
     let result = simulation.complete_paused_upload(upload)?;
     ensure!(result.is_ok(), Convergence, "expected a completed upload; got {result:?}");
     simulation.require_object_value(NEW_VALUE)
 }
 
+/// Two shards then rarely have the same replicas.
+pub fn set_many_labs(config: &mut Config) {
+    config.node_counts.resize(20, 1);
+}
+
+/// A collector or an abort finds the reopened marker. The manifest is confirmed before their purges can arrive.
+pub fn remove_upload_after_marker_loss(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (key, upload) = reopen_marker(simulation, roles)?;
+    let (id, is_abort) = (*upload.id.get().expect("the upload has started"), simulation.rng.random());
+    let delayed_key = key.clone();
+    simulation
+        .delay_writes(move |write| write.key == delayed_key || write.key.is_in_namespace(CHUNKS_NAMESPACE));
+    let removed_key = key.clone();
+    let removal = simulation.spawn_task(async move |client| {
+        let client = remove_timeout(client);
+        match is_abort {
+            true => client.resume_upload(&removed_key, id).await?.abort().await,
+            false => client.collect_uploads(Duration::ZERO).await.map(drop),
+        }
+    })?;
+    simulation.run_for(5 * SECOND)?;
+    // The uploader's own clean-up purges no chunk, because its manifest lists them all.
+    simulation.delay_writes(|write| write.key.is_in_namespace(CHUNKS_NAMESPACE));
+    let result = simulation.complete_paused_upload(upload)?;
+    ensure!(result.is_ok(), Convergence, "expected a completed upload; got {result:?}");
+    simulation.network.rewrite = None;
+    let result = simulation.join_task(removal)?;
+    ensure!(result.is_ok(), Convergence, "the removal failed with {result:?}");
+    let report = simulation.collect_uploads(UncertainUploads::Keep)?;
+    ensure!(report == UploadReport::default(), Durability, "a completed upload gave {report:?}");
+    simulation.require_value(&key, NEW_VALUE)
+}
+
+/// The uploader ends without a manifest. Only the operator knows that, and can have its chunk removed.
+pub fn abandon_upload_after_marker_loss(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (key, upload) = reopen_marker(simulation, roles)?;
+    upload.task.abort();
+    // This upload starts after the loss, so it is collected as usual.
+    simulation.retry_task(|client| {
+        let key = key.clone();
+        async move { client.create_upload(&key, PutOptions::default()).await?.write_part(OLD_VALUE).await }
+    })?;
+    for (policy, value, uncertain_count) in
+        [(UncertainUploads::Keep, OLD_VALUE, 1), (UncertainUploads::Remove, NEW_VALUE, 0)]
+    {
+        let expected = UploadReport { byte_count: value.len() as u64, uncertain_count };
+        let report = simulation.collect_uploads(policy)?;
+        ensure!(report == expected, Retention, "expected {expected:?} from {policy:?}; got {report:?}");
+    }
+    Ok(())
+}
+
+/// An accepted loss undoes the closing of an upload's marker, while its manifest is delayed. The shard of the
+/// returned key has no loss.
+fn reopen_marker(simulation: &mut Simulation, roles: Roles) -> CheckResult<(Key, PausedUpload)> {
+    simulation.start_retention(3600 * SECOND)?;
+    let keys = Vec::from_iter((0..8).map(create_object_key));
+    for start in [b"a".to_vec()].into_iter().chain(keys.iter().map(|key| key.as_bytes().to_vec())) {
+        simulation.retry_task(|client| {
+            let start = start.clone();
+            async move {
+                let shard = client.records().locate(client.lab(), &start).await?.shard;
+                if shard.descriptor.range.start != start {
+                    client.records().split_shard(&shard, Some(&start)).await?;
+                }
+                Ok(())
+            }
+        })?;
+    }
+    // The successors move to the replicas of their groups.
+    simulation.run_for(60 * SECOND)?;
+    let (marker_shard, mut replicas) = simulation.locate_replicas(b"_u")?;
+    let mut candidates = Vec::new();
+    for key in keys {
+        let key_replicas = simulation.locate_replicas(key.as_bytes())?.1;
+        candidates.push((
+            replicas.iter().filter(|index| key_replicas.contains(index)).count(),
+            key,
+            key_replicas,
+        ));
+    }
+    let (shared_count, key, key_replicas) = candidates.into_iter().min().expect("there are keys");
+    ensure!(shared_count <= 3, Convergence, "each key shares {shared_count} replicas with the markers");
+    replicas.sort_by_key(|index| !key_replicas.contains(index));
+
+    let upload = simulation.start_paused_upload(key.clone())?;
+    simulation.run_for(SECOND)?;
+    simulation.hide_shard(marker_shard, [replicas[0], replicas[1]]);
+    let delayed_key = key.clone();
+    simulation.delay_writes(move |write| write.key == delayed_key);
+    *upload.phase.lock() = Phase::Completing;
+    simulation.run_for(5 * SECOND)?;
+    destroy_holders(simulation, roles, &replicas[2..])?;
+    simulation.retry_task(async |client| {
+        for id in client.list_chunk_losses().await? {
+            client.records().accept_loss(id).await?;
+        }
+        client.list_uploads(None).await
+    })?;
+    Ok((key, upload))
+}
+
+fn remove_timeout(client: Client) -> Client {
+    let records = client.records().clone().with_timeout(Duration::from_secs(3600));
+    client.with_records(records)
+}
+
 /// Saves a chunk that two replicas miss. Returns the other three.
 fn start_losable_upload(simulation: &mut Simulation) -> CheckResult<(PausedUpload, Vec<usize>)> {
     let (shard_id, replicas) = simulation.create_chunk_shard()?;
-    let survivors = [replicas[0], replicas[1]].map(Endpoint::Node);
-    simulation.network.diversion = Some(Box::new(move |packet| {
-        survivors.contains(&packet.destination)
-            && matches!(packet.payload, Payload::Peer(PeerMessage::Shard(id, _)) if id == shard_id)
-    }));
-    Ok((simulation.start_paused_upload()?, replicas[2..].to_vec()))
+    simulation.hide_shard(shard_id, [replicas[0], replicas[1]]);
+    Ok((simulation.start_paused_upload(create_object_key(0))?, replicas[2..].to_vec()))
 }
 
 /// Causes a possible loss in both shards. The operator accepts only that of the objects.
@@ -164,20 +266,51 @@ impl Simulation {
         })?;
         // A successor can move to other replicas.
         self.run_for(20 * SECOND)?;
-        let shard =
-            self.retry_task(async |client| Ok(client.records().locate(client.lab(), b"_c").await?.shard))?;
+        self.locate_replicas(b"_c")
+    }
+
+    fn locate_replicas(&mut self, key: &[u8]) -> CheckResult<(ShardId, [usize; REPLICA_COUNT])> {
+        let shard = self.retry_task(|client| {
+            let key = key.to_vec();
+            async move { Ok(client.records().locate(client.lab(), &key).await?.shard) }
+        })?;
         Ok((shard.id, shard.descriptor.replicas.map(|replica| self.node_indexes[&replica.node])))
     }
 
+    /// From now on, no message of shard `shard_id` reaches the nodes `indexes`.
+    fn hide_shard(&mut self, shard_id: ShardId, indexes: [usize; 2]) {
+        let destinations = indexes.map(Endpoint::Node);
+        self.network.diversion = Some(Box::new(move |packet| {
+            destinations.contains(&packet.destination)
+                && matches!(packet.payload, Payload::Peer(PeerMessage::Shard(id, _)) if id == shard_id)
+        }));
+    }
+
+    /// Addresses the selected writes to no shard, so their clients repeat them.
+    fn delay_writes(&mut self, is_selected: impl Fn(&WriteRequest) -> bool + 'static) {
+        self.network.rewrite = Some(Box::new(move |packet| {
+            if let Payload::Request(_, Request::Write(write)) = &mut packet.payload
+                && is_selected(write)
+            {
+                write.shard = ShardId::default();
+            }
+        }));
+    }
+
+    fn collect_uploads(&mut self, policy: UncertainUploads) -> CheckResult<UploadReport> {
+        self.retry_task(
+            move |client| async move { client.collect_uploads_with(Duration::ZERO, policy).await },
+        )
+    }
+
     /// Saves the chunk of [`NEW_VALUE`].
-    fn start_paused_upload(&mut self) -> CheckResult<PausedUpload> {
+    fn start_paused_upload(&mut self, key: Key) -> CheckResult<PausedUpload> {
         let phase = Arc::new(Mutex::new(Phase::Uploading));
         let id = Arc::new(OnceLock::new());
         let (shared_id, shared_phase) = (id.clone(), phase.clone());
         let task = self.spawn_task(async move |client| {
-            let records = client.records().clone().with_timeout(Duration::from_secs(3600));
-            let client = client.with_records(records);
-            let upload = client.create_upload(&create_object_key(0), PutOptions::default()).await?;
+            let client = remove_timeout(client);
+            let upload = client.create_upload(&key, PutOptions::default()).await?;
             shared_id.get_or_init(|| upload.id());
             let part = upload.write_part(NEW_VALUE).await?;
             *shared_phase.lock() = Phase::Paused;
@@ -198,8 +331,13 @@ impl Simulation {
     }
 
     fn require_object_value(&mut self, expected: &[u8]) -> CheckResult {
-        let value = self.retry_task(async |client| {
-            client.get(client.lab(), &create_object_key(0)).await?.read_all().await
+        self.require_value(&create_object_key(0), expected)
+    }
+
+    fn require_value(&mut self, key: &Key, expected: &[u8]) -> CheckResult {
+        let value = self.retry_task(|client| {
+            let key = key.clone();
+            async move { client.get(client.lab(), &key).await?.read_all().await }
         })?;
         ensure!(value == expected, Durability, "expected the value {expected:?}; got {value:?}");
         Ok(())

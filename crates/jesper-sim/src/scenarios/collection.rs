@@ -2,10 +2,14 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
-use jesper_client::{Client, Environment, ObjectResult, PutOptions};
+use futures::TryStreamExt;
+use jesper_client::{
+    CHUNK_BYTES, Client, Environment, Error, GetOptions, ObjectError, ObjectResult, PutOptions,
+    RetentionReport, WriteOptions,
+};
 use jesper_protocol::{AgeMessage, AgeSample, PeerMessage};
 use jesper_types::{
-    Counter, Key, KeyRange, NodeState, Operation, Term,
+    CHUNKS_NAMESPACE, Counter, Key, KeyRange, NodeState, Operation, Term, VersionRange,
     wire::{Request, Response},
 };
 use parking_lot::Mutex;
@@ -31,6 +35,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     deliver_manifest_after_collection,
     repeat_completion_during_removal,
     expire_versions_far_above_quota after set_small_quota,
+    expire_single_chunks_far_above_quota after set_small_quota,
+    remove_short_manifests_far_above_quota after set_small_quota,
 ];
 
 const YEAR: i64 = 365 * 86_400 * SECOND as i64;
@@ -185,7 +191,7 @@ pub fn deliver_manifest_after_collection(simulation: &mut Simulation, _: Roles) 
             async move {
                 match client.get(client.lab(), &key).await {
                     Ok(object) => Ok(Some(object.read_all().await.is_ok())),
-                    Err(jesper_client::ObjectError::Missing { .. }) => Ok(None),
+                    Err(ObjectError::Missing { .. }) => Ok(None),
                     Err(error) => Err(error),
                 }
             }
@@ -288,16 +294,95 @@ pub fn expire_versions_far_above_quota(simulation: &mut Simulation, _: Roles) ->
     let result = simulation.join_task(task)?;
     ensure!(result.is_ok(), Convergence, "expected saved values; got {result:?}");
     set_tier(simulation, 0)?;
-    let task = simulation.spawn_task(async |client| {
-        client.apply_retention(&client.list_retention_namespaces().await?[0]).await
-    })?;
-    let result = simulation.join_task(task)?;
+    let result = simulation.apply_retention()?;
     let is_complete = result.as_ref().is_ok_and(|report| report.version_count == SMALL_KEY_COUNT + 1);
     ensure!(is_complete, Retention, "expected the expiry of every old version; got {result:?}");
     Ok(())
 }
 
+/// Each old version has the shortest possible list of chunks, and nothing else can make room for its expiry.
+pub fn expire_single_chunks_far_above_quota(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    const KEY_COUNT: u64 = 6;
+    simulation.start_retention(3 * SECOND)?;
+    set_tier(simulation, 1)?;
+    for (index, size) in (0..KEY_COUNT).flat_map(|index| [(index, CHUNK_BYTES), (index, 1)]) {
+        simulation.retry_task(move |client| async move {
+            client.put(&create_object_key(index), vec![0; size]).await
+        })?;
+    }
+    set_tier(simulation, 0)?;
+    let result = simulation.apply_retention()?;
+    let is_complete = result.as_ref().is_ok_and(|report| {
+        report.version_count == KEY_COUNT && report.byte_count > KEY_COUNT * CHUNK_BYTES as u64
+    });
+    ensure!(is_complete, Retention, "expected the removal of every old version; got {result:?}");
+    Ok(())
+}
+
+/// Up to release 0.4.0, a manifest was shorter than its expiry. Such a version keeps its chunks, until a purge or the
+/// expiry of a deleted key makes room.
+pub fn remove_short_manifests_far_above_quota(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    simulation.start_retention(3 * SECOND)?;
+    set_tier(simulation, 1)?;
+    let keys = [0, 1].map(create_object_key);
+    for (key, size) in keys.iter().zip([1000, 6_000_000]) {
+        let task = simulation.spawn_task(|client| save_short_manifest(client, key.clone(), size))?;
+        let result = simulation.join_task(task)?;
+        ensure!(result.is_ok(), Convergence, "expected saved values; got {result:?}");
+    }
+    simulation.retry_task(async |client| client.put(&create_object_key(0), "small").await)?;
+    set_tier(simulation, 0)?;
+    let result = simulation.apply_retention()?;
+    let is_refused = matches!(result, Err(ObjectError::Record(Error::QuotaExceeded(_))));
+    ensure!(is_refused, Convergence, "expected a refused expiry; got {result:?}");
+    let result = simulation.retry_task(async |client| {
+        let options = GetOptions { version: Some(2), ..GetOptions::default() };
+        Ok(client.get_with(client.lab(), &create_object_key(0), options).await?.read_all().await)
+    })?;
+    ensure!(result.is_ok(), Retention, "a listed version gave {result:?}");
+
+    if simulation.rng.random() {
+        simulation.retry_task(async |client| client.purge(&create_object_key(1)).await)?;
+    } else {
+        simulation.retry_task(async |client| client.delete(&create_object_key(1)).await)?;
+    }
+    simulation.run_for(10 * SECOND)?;
+    let result = simulation.apply_retention()?;
+    let chunks = simulation.retry_task(async |client| {
+        let range = Key::get_namespace_range(CHUNKS_NAMESPACE);
+        client.list_headers(client.lab(), range, u64::MAX, false).try_collect::<Vec<_>>().await
+    })?;
+    ensure!(
+        result.is_ok() && chunks.is_empty(),
+        Retention,
+        "{} chunks remain after {result:?}",
+        chunks.len()
+    );
+    Ok(())
+}
+
+/// Leaves version 2 of `key` as the only one, with `size` bytes and a manifest of format version 1.
+async fn save_short_manifest(client: Client, key: Key, size: usize) -> ObjectResult<()> {
+    const REFERENCE_BYTES: usize = 54;
+    let (records, header) = (client.records(), client.put(&key, vec![1; size]).await?.header.clone());
+    let manifest = records.get_value_of(client.lab(), &header).await?.expect("the value is retained");
+    let value = manifest.slice(..size_of::<u32>() + size.div_ceil(CHUNK_BYTES) * REFERENCE_BYTES);
+    let versions = vec![VersionRange { first: 1, last: 1 }];
+    let expiry = Operation::Expire { versions, byte_count: header.value_size.into() };
+    for operation in [Operation::Put { value, metadata: header.metadata }, expiry] {
+        records.write(key.clone(), operation, WriteOptions::default()).await?;
+    }
+    Ok(())
+}
+
 impl Simulation {
+    fn apply_retention(&mut self) -> CheckResult<ObjectResult<RetentionReport>> {
+        let task = self.spawn_task(async |client| {
+            client.apply_retention(&client.list_retention_namespaces().await?[0]).await
+        })?;
+        self.join_task(task)
+    }
+
     /// Diverts every put of an object into the returned list.
     fn capture_manifests(&mut self) -> Rc<RefCell<Vec<Packet>>> {
         let delayed = Rc::new(RefCell::new(Vec::<Packet>::new()));

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use jesper_client::{DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, ObjectError, RecordClient};
+use jesper_client::{
+    DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, ObjectError, RecordClient, UncertainUploads, UploadReport,
+};
 use jesper_types::{MAX_REMOVED_RANGES, Permission};
 use serde_json::json;
 
 use crate::context::{Context, block_on_io};
+use crate::exit::ExitCode;
 use crate::output::format_bytes;
 
 #[derive(clap::Args)]
@@ -15,15 +18,26 @@ pub struct Arguments {
     /// Abort uploads that have saved no chunk for this long [default: 24h]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     upload_idle_timeout: Option<Duration>,
+    /// Also remove the uploads that were unfinished during a possible loss. First end the processes that started them
+    #[arg(long = "force")]
+    is_forced: bool,
 }
 
-pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> Result<()> {
+pub fn run(Arguments { upload_idle_timeout, is_forced }: Arguments, context: &Context) -> Result<()> {
     block_on_io(async {
         let client = context.connect()?;
         require_permissions(context, client.records()).await?;
-        let mut upload_bytes =
-            client.collect_uploads(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT)).await?;
-        let (mut expired_count, mut expired_bytes, mut last_error) = (0, 0, None);
+        let policy = if is_forced { UncertainUploads::Remove } else { UncertainUploads::Keep };
+        let UploadReport { byte_count: mut upload_bytes, uncertain_count } = client
+            .collect_uploads_with(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT), policy)
+            .await?;
+        let mut last_error = (uncertain_count > 0).then(|| {
+            ExitCode::Unavailable.with_message(format!(
+                "{uncertain_count} upload(s) stay, because they were unfinished during a possible loss and can still \
+                 complete; end the processes and S3 gateways that started them, then run `jesper gc --force`"
+            ))
+        });
+        let (mut expired_count, mut expired_bytes) = (0, 0);
         for namespace in client.list_retention_namespaces().await? {
             let report = match client.apply_retention(&namespace).await {
                 Err(

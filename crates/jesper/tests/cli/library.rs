@@ -84,7 +84,8 @@ async fn a_long_manifest_moves_into_index_chunks() {
     let upload = client.create_upload(&key, PutOptions::default()).await.unwrap();
     let part = upload.write_part(&b"abc"[..]).await.unwrap();
     let saved = upload.complete(&vec![part; 100_000], PutOptions::default()).await.unwrap();
-    assert!(saved.header.value_size < 2000);
+    let manifest = client.records().get_value_of(client.lab(), &saved.header).await.unwrap().unwrap();
+    assert!(manifest.iter().rposition(|&byte| byte != 0).unwrap() < 2000, "the rest is padding");
     let object = client.get(client.lab(), &key).await.unwrap();
     assert_eq!(object.read_range(3 * 4096 - 2..3 * 4096 + 2).await.unwrap(), "bcab");
     assert_eq!(object.read_range(299_996..u64::MAX).await.unwrap(), "cabc");

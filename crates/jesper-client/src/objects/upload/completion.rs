@@ -12,10 +12,11 @@ use bytes::Bytes;
 use futures::future;
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
-use jesper_types::{Hash, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Shard, encode};
+use jesper_types::{Hash, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Shard};
 
 use super::{Marker, OPEN_VERSION, State, Upload};
 use crate::objects::Envelope;
+use crate::objects::manifest::encode_manifest;
 use crate::objects::part::SavedChunk;
 use crate::{
     Client, Error, Metadata, ObjectError, ObjectInfo, ObjectResult, Part, ProvedPage, PutOptions, Saved,
@@ -68,7 +69,8 @@ impl Upload {
         };
         let references: Vec<_> = parts.iter().flat_map(|part| part.references.clone()).collect();
         let mut chunks: Vec<_> = parts.iter().flat_map(|part| part.chunks.clone()).collect();
-        let manifest = Bytes::from(encode(&self.shorten_manifest(references, &mut chunks).await?));
+        let references = self.shorten_manifest(references, &mut chunks).await?;
+        let manifest = Bytes::from(encode_manifest(self.key(), &references));
 
         let closed = match Box::pin(self.close()).await? {
             CloseOutcome::Pending(closed) => closed,
@@ -230,8 +232,13 @@ impl Upload {
 
     /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker. If it cannot
     /// purge the chunks, it deletes the marker, which ends the upload and leaves them to the collector.
+    /// The manifest must be saved, or this call must be the only one that can have sent it.
     async fn clean_up(&self, has_unreferenced_records: bool) -> ObjectResult<()> {
-        let result = if has_unreferenced_records { self.purge_unreferenced_chunks().await } else { Ok(0) };
+        let purge_chunks = async {
+            let history = self.client.read_saved_history(self.key()).await?;
+            self.client.purge_unreferenced_chunks(self.key(), self.id(), &history).await
+        };
+        let result = if has_unreferenced_records { purge_chunks.await } else { Ok(0) };
         let operation = if result.is_ok() { Operation::Purge } else { Operation::Delete };
         self.client.write_record(&self.marker.build_key(), operation, Condition::Always).await?;
         Ok(())
