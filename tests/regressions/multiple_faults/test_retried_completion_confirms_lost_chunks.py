@@ -11,7 +11,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import jesper
-import pytest
 
 from regressions.harness.network_faults import assign_group_ids, heal_partitions, run_nft
 from regressions.harness.pool import Pool
@@ -24,26 +23,32 @@ ADDRESS = "lab-00:raw/scan"
 
 
 def test_retried_completion_confirms_lost_chunks(is_control):
-    responses, read_result = complete_upload_across_loss(is_control, has_separate_replicas=True)
-    if is_control:
-        assert (responses[-1][0], read_result.returncode) == (200, 0), (responses, read_result.stderr)
-    elif read_result.returncode == 0:
-        raise MissedTriggerError(f"the current version has lost no chunk: {responses}")
-    else:
-        assert all(status != 200 for status, *_ in responses), responses
-        assert responses[-1][:2] == (400, "InvalidPart"), responses
+    """The manifest reaches a shard without a loss, so it applies. The completion must fail, a read must be refused,
+    `accept-loss` must list the version, and `restore` must return to the previous one.
+    """
+    with start_pool(has_separate_replicas=True) as pool:
+        responses, read_result = complete_upload_across_loss(pool, is_control)
+        if is_control:
+            assert (responses[-1][0], read_result.returncode) == (200, 0), (responses, read_result.stderr)
+        elif read_result.returncode == 0:
+            raise MissedTriggerError(f"the current version has lost no chunk: {responses}")
+        else:
+            assert all(status != 200 for status, *_ in responses), responses
+            assert responses[-1][:2] == (400, "InvalidPart"), responses
+            assert read_result.returncode == 6, describe_result(read_result)
+        pool.command_defaults["config"] = pool.create_client("lab-00")
+        (acceptance,) = pool.query_checked("accept-loss")
+        expected = [] if is_control else [{"namespace": "raw", "key": "scan", "version": 2}]
+        assert acceptance["incomplete_versions"] == expected
+        pool.run_checked("restore", ADDRESS)
+        assert pool.run_checked("get", ADDRESS, is_json=False).stdout == b"readable"
 
 
 def test_failed_completion_replaces_readable_value(is_control):
     """The key's shard has the possible loss too."""
-    _, read_result = complete_upload_across_loss(is_control, has_separate_replicas=False)
-    assert read_result.returncode == 0, f"expected a readable value; got {describe_result(read_result)}"
-
-
-@pytest.mark.xfail(reason="the delayed manifest applies after the loss of its chunks", strict=False)
-def test_manifest_reaches_intact_shard_after_chunk_loss(is_control):
-    _, read_result = complete_upload_across_loss(is_control, has_separate_replicas=True)
-    assert read_result.returncode == 0, f"expected a readable value; got {describe_result(read_result)}"
+    with start_pool(has_separate_replicas=False) as pool:
+        _, read_result = complete_upload_across_loss(pool, is_control)
+        assert read_result.returncode == 0, f"expected a readable value; got {describe_result(read_result)}"
 
 
 def start_client(pool):
@@ -105,26 +110,25 @@ def start_pool(has_separate_replicas):
         yield pool
 
 
-def complete_upload_across_loss(is_control, has_separate_replicas):
+def complete_upload_across_loss(pool, is_control):
     """Returns the responses to the completion and to its retry at a new gateway, and the result of a later `get`."""
-    with start_pool(has_separate_replicas) as pool:
-        client, upload = start_upload(pool)
-        replicas = pool.locate_key(CHUNK_ADDRESS)["replicas"]
-        time.sleep(1)
-        if not is_control:
-            pool.stop_nodes(replicas[:2])
-        completion = upload_part(client, upload)
-        time.sleep(4)
-        first_call = start_delayed_completion(pool, client, completion)
-        erase_disks_and_accept_loss(pool, replicas[2:])
+    client, upload = start_upload(pool)
+    replicas = pool.locate_key(CHUNK_ADDRESS)["replicas"]
+    time.sleep(1)
+    if not is_control:
+        pool.stop_nodes(replicas[:2])
+    completion = upload_part(client, upload)
+    time.sleep(4)
+    first_call = start_delayed_completion(pool, client, completion)
+    erase_disks_and_accept_loss(pool, replicas[2:])
 
-        def accept_loss_of_key():
-            """The forced seal of the key's shard can follow the first acceptance."""
-            config = pool.create_client("lab-00")
-            pool.run_command("accept-loss", config=config)
-            return pool.run_command("history", ADDRESS, config=config).returncode == 0
+    def accept_loss_of_key():
+        """The forced seal of the key's shard can follow the first acceptance."""
+        config = pool.create_client("lab-00")
+        pool.run_command("accept-loss", config=config)
+        return pool.run_command("history", ADDRESS, config=config).returncode == 0
 
-        require_within(accept_loss_of_key, 60, "the acceptance of the key's possible loss")
-        heal_partitions()
-        responses = [first_call.result(), call_s3(start_client(pool).complete_multipart_upload, **completion)]
-        return responses, pool.run_command("get", ADDRESS, config=pool.create_client("lab-00"), is_json=False)
+    require_within(accept_loss_of_key, 60, "the acceptance of the key's possible loss")
+    heal_partitions()
+    responses = [first_call.result(), call_s3(start_client(pool).complete_multipart_upload, **completion)]
+    return responses, pool.run_command("get", ADDRESS, config=pool.create_client("lab-00"), is_json=False)

@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, require_within
 from regressions.harness.traces import fork_shard
@@ -14,7 +12,6 @@ ADDRESS = "lab-00:data/key"
 PAUSE_SECONDS = 16
 
 
-@pytest.mark.xfail(strict=False, reason="`repair --force` sends the same request as `evidence resume --force`")
 def test_repair_ends_fork_after_outage(is_control):
     """A forked shard's members pause during the probe. --control pauses no node."""
     with Pool("--labs=9", "--nodes-per-lab=1") as pool:

@@ -3,6 +3,7 @@
 use jesper_client::Error;
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::wire::{Refusal, Request, Response, ResumePolicy};
+use rand::Rng;
 
 use super::{
     Roles,
@@ -11,7 +12,8 @@ use super::{
 };
 use crate::{
     checkers::{CheckResult, ensure},
-    scheduler::SECOND,
+    faults::Fault,
+    scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
 };
@@ -20,6 +22,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restart_writer_without_evidence,
     fork_term_after_failover,
     resume_with_uncertified_split,
+    repair_forked_shard,
+    repair_lost_copies_of_forked_shard,
 ];
 
 /// The owner's whole lab is down during the fork, and its writer campaigns before the evidence reaches it.
@@ -75,12 +79,66 @@ pub fn resume_with_uncertified_split(
     simulation.finish_run()
 }
 
+/// The request reaches a restarted node of the owner before the evidence does.
+pub fn repair_forked_shard(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let target = fork_while_owner_is_down(simulation, writers, replicas[0])?;
+    let writer = writers[simulation.rng.random_range(0..writers.len())];
+    simulation.start_node(writer)?;
+    let request = Request::Resume { shard: target.shard, policy: ResumePolicy::Repair };
+    simulation.submit_request(writer, request.clone());
+    simulation.run_for(15 * SECOND)?;
+    let response = simulation.call_node(writer, request)?;
+    let is_refused = matches!(response, Some(Response::Refused(Refusal::Forked(_))));
+    ensure!(is_refused, ForkEvidence, "the repair of a forked shard returned {response:?}");
+    require_stop_until_resumption(simulation)
+}
+
+/// Every node that knows the fork loses its disk. A client reports it again during or after the repair.
+pub fn repair_lost_copies_of_forked_shard(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let others = (0..simulation.nodes.len()).filter(|index| !replicas.contains(index));
+    others.for_each(|index| simulation.crash_node(index, false));
+    fork_while_owner_is_down(simulation, writers, replicas[0])?;
+    let core = simulation.get_core(replicas[0]).expect("the replica is running");
+    let evidence = core.list_evidence().next().expect("the fork has evidence").0.clone();
+    replicas.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.heal_faults()?;
+    simulation.run_for(10 * SECOND)?;
+    let submit_resume = |simulation: &mut Simulation, policy| {
+        let directory = simulation.merge_directories()?;
+        let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+        simulation.submit_request(writers[0], Request::Resume { shard, policy });
+        CheckResult::Ok(())
+    };
+    let max_delay = MILLISECOND << simulation.rng.random_range(0..14);
+    let delay = simulation.rng.random_range(0..max_delay);
+    submit_resume(simulation, ResumePolicy::Repair)?;
+    simulation.run_for(delay)?;
+    simulation.submit_request(writers[0], Request::ReportEvidence(evidence));
+    simulation.history.iter_mut().for_each(|call| call.outcome = None);
+    simulation.allow_lost_writes();
+    let repeat_resume = |simulation: &mut Simulation, policy| {
+        (0..10).try_for_each(|_| simulation.run_for(SECOND).and_then(|()| submit_resume(simulation, policy)))
+    };
+    repeat_resume(simulation, ResumePolicy::Repair)?;
+    require_stop(simulation)?;
+    repeat_resume(simulation, ResumePolicy::Forced { saved_head: None })?;
+    simulation.finish_run()
+}
+
 fn require_stop_until_resumption(simulation: &mut Simulation) -> CheckResult {
+    require_stop(simulation)?;
+    simulation.finish_run()
+}
+
+fn require_stop(simulation: &mut Simulation) -> CheckResult {
     simulation.heal_faults()?;
     simulation.run_for(10 * SECOND)?;
     for try_call in [Simulation::try_get, Simulation::try_put] {
         let error = try_call(simulation)?.get_error();
         ensure!(matches!(error, Some(Error::Forked(_))), ForkEvidence, "a forked shard returned {error:?}");
     }
-    simulation.finish_run()
+    Ok(())
 }

@@ -10,7 +10,7 @@ use jesper_types::{Conflict, Evidence, Fork, Membership, Timestamp};
 use serde::Serialize;
 use serde_json::json;
 
-use super::accept_loss::resume_with_loss;
+use super::accept_loss::accept_new_losses;
 use super::locate::{format_key_range, format_tree_key};
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
@@ -188,7 +188,10 @@ async fn resume_shards(client: &RecordClient, evidence: &Evidence, is_forced: bo
             match client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
                 Err(Error::Forked(_)) => {
                     match is_forced {
-                        true => resume_with_loss(client, &shard, |_| true).await?,
+                        true => {
+                            client.force_resume_shard(&shard).await?;
+                            accept_new_losses(client, &shard, |_| true).await?
+                        }
                         false => client.resume_shard(&shard).await?,
                     }
                     resumed_ids.insert(shard.id)

@@ -6,7 +6,7 @@ use jesper_client::{Error, ReadOptions, RecordClient};
 use jesper_types::{KeyRange, PossibleLoss, Shard};
 use serde_json::json;
 
-use super::accept_loss::resume_with_loss;
+use super::accept_loss::accept_new_losses;
 use crate::context::{Context, block_on};
 
 /// The read of an unavailable shard takes a whole timeout.
@@ -29,11 +29,8 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
         for (is_unavailable, shard) in probes.buffer_unordered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await
         {
             if is_unavailable? {
-                // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
-                // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
-                let result = resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await;
                 // A shard that only lacks a quorum must not keep the later ones from their repair.
-                errors.extend(result.err());
+                errors.extend(repair_shard(&client, &shard).await.err());
                 shard_count += 1;
             }
         }
@@ -50,6 +47,13 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
             ),
         )
     })
+}
+
+/// The owner's node changes nothing unless the shard's copies are provably lost, and no fork stops it.
+async fn repair_shard(client: &RecordClient, shard: &Shard) -> Result<()> {
+    client.repair_shard(shard).await?;
+    // A forced seal from a remaining copy can complete meanwhile, and its loss needs `accept-loss`.
+    accept_new_losses(client, shard, PossibleLoss::leaves_range_empty).await
 }
 
 /// Needs the `read` permission: votes would not do, because new replicas vote although they lack the shard's data.

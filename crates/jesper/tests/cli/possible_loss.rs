@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use jesper_admin::DevLayout;
-use jesper_client::{Client, RecordClient};
+use jesper_client::{CHUNK_BYTES, Client, RecordClient};
 use jesper_types::{CHUNKS_NAMESPACE, ClientConfig, JOBS_NAMESPACE, Key, KeyRange, Operation};
 use serde_json::{Value, json};
 
@@ -110,6 +110,61 @@ async fn snapshot_after_a_loss_requires_every_chunk() {
 }
 
 #[tokio::test]
+async fn accept_loss_lists_the_retained_versions_that_lack_a_chunk() {
+    let pool = start_pool_with_lost_writes();
+    delete_owner_state(&pool);
+    let list_incomplete_versions =
+        || run_line(&pool, 0, "accept-loss --json").parse_json()["incomplete_versions"].take();
+    assert_eq!(list_incomplete_versions(), json!([]));
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let save_value =
+        async |name| client.put(&Key::new("raw", name).unwrap(), vec![2; CHUNK_BYTES]).await.unwrap();
+    for name in ["current", "deleted", "purged", "replaced"] {
+        save_value(name).await;
+    }
+    // These purges stand for the loss of the chunks.
+    let mut chunks =
+        client.list_headers(client.lab(), Key::get_namespace_range(CHUNKS_NAMESPACE), u64::MAX, false);
+    while let Some(chunk) = chunks.try_next().await.unwrap() {
+        client.records().write(chunk.key, Operation::Purge, Default::default()).await.unwrap();
+    }
+    for name in ["intact", "replaced"] {
+        save_value(name).await;
+    }
+    for command in ["rm lab-00:raw/deleted", "rm --purge lab-00:raw/purged"] {
+        run_line(&pool, 0, command).assert_success();
+    }
+    let expected =
+        ["current", "deleted", "replaced"].map(|key| json!({ "namespace": "raw", "key": key, "version": 1 }));
+    assert_eq!(list_incomplete_versions(), json!(expected));
+    let text = run_line(&pool, 0, "accept-loss").into_text();
+    assert!(
+        text.contains("3 version(s) have lost chunks") && text.contains("version 1 of raw/current"),
+        "{text}"
+    );
+}
+
+#[test]
+fn gc_keeps_an_upload_from_before_a_loss_until_it_is_forced() {
+    let pool = start_pool_with_lost_writes_after(|pool| {
+        let config_path = pool.get_client_config_path(0);
+        let start_upload = async {
+            let client = Client::connect(config_path).await.unwrap();
+            let upload = client.create_upload(&Key::new("raw", "large").unwrap(), Default::default()).await;
+            upload.unwrap().write_part(&b"part"[..]).await.unwrap();
+        };
+        tokio::runtime::Runtime::new().unwrap().block_on(start_upload);
+    });
+    delete_owner_state(&pool);
+    run_line(&pool, 0, "accept-loss").assert_success();
+    let count_chunks = || run_line(&pool, 0, "ls lab-00:_chunks/ --json").parse_json_lines().len();
+    run_line(&pool, 0, "gc --upload-idle-timeout 0s").assert_failure(4, "jesper gc --force");
+    assert_eq!(count_chunks(), 1);
+    run_line(&pool, 0, "gc --upload-idle-timeout 0s --force").assert_success();
+    assert_eq!(count_chunks(), 0);
+}
+
+#[tokio::test]
 async fn a_submission_after_a_loss_uploads_an_incomplete_file_again() {
     let pool = start_pool_with_lost_writes();
     delete_owner_state(&pool);
@@ -214,6 +269,11 @@ fn assert_retention_is_suspended(lost_command: &str) {
 
 /// Two replicas miss the second version of `raw/changed` and the first of `raw/created`. The others lose their disks.
 fn start_pool_with_lost_writes() -> TestPool {
+    start_pool_with_lost_writes_after(|_| {})
+}
+
+/// As [`start_pool_with_lost_writes`]. The loss keeps the writes of `prepare_pool`.
+fn start_pool_with_lost_writes_after(prepare_pool: impl FnOnce(&TestPool)) -> TestPool {
     let pool = TestPool::start_with(&DevLayout::new(7, 1));
     let put_value = |address, value: &str| {
         pool.run_with_stdin(0, &["put", "-", address], value.as_bytes()).assert_success()
@@ -221,6 +281,7 @@ fn start_pool_with_lost_writes() -> TestPool {
     run_line(&pool, 0, "namespace create raw --shared").assert_success();
     let replicas = pool.locate_replicas("lab-00:raw/changed");
     replicas[3..].iter().for_each(|node| node.kill().unwrap());
+    prepare_pool(&pool);
     put_value("lab-00:raw/changed", "old");
     pool.start_all().unwrap();
     wait_for_five_copies(&pool);
