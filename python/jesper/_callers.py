@@ -20,7 +20,8 @@ def find_aborting_exception() -> BaseException | None:
         if frame is error.__traceback__.tb_frame:
             is_leaving_with_block = dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START"
             return error if is_wrapper or is_leaving_with_block else None
-        if not is_wrapper:
+        # The native `__exit__` of any subclass of `io.IOBase` calls its `close` after a failure too.
+        if not is_wrapper and frame.f_code.co_name != "close":
             return find_exception_argument(frame) if is_forwarding_exit(frame) else None
         # fsspec closes the layers of a file with an `ExitStack` of its own, which never sees the exception.
         is_internal_stack = get_package(frame) == "contextlib" and get_package(frame.f_back) == "fsspec"

@@ -306,3 +306,12 @@ def test_a_failing_async_exit_stack_saves_nothing(client, root):
     with pytest.raises(KeyError):
         asyncio.run(write_text())
     assert list(client.list(f"{root}/")) == []
+
+
+@pytest.mark.parametrize("name", sorted(UNCLOSED_FILES.keys() - {"del_method", "weakref", "generator", "arrow_csv"}))
+@pytest.mark.parametrize("has_closing", [False, True])
+def test_an_aborted_with_block_saves_nothing(client, root, name, has_closing):
+    file = UNCLOSED_FILES[name](f"{root}/a")
+    with pytest.raises(KeyError, match=f"'{root}/a' is not saved"), contextlib.closing(file) if has_closing else file:
+        raise KeyError
+    assert list(client.list(f"{root}/")) == []
