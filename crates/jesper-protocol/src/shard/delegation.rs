@@ -33,9 +33,11 @@ impl LocalShard {
         }
     }
 
-    /// Returns the delegate, unless it is down.
+    /// Returns the delegate, unless it is down, or is this node and has been deposed since the last tick.
     pub(super) fn get_delegate(&self, context: &Context) -> Option<NodeId> {
-        self.delegation.map(|delegation| delegation.node).filter(|node| context.is_available(node))
+        let delegation =
+            self.delegation.filter(|delegation| !delegation.has_started || self.role.is_writer());
+        delegation.map(|delegation| delegation.node).filter(|node| context.is_available(node))
     }
 
     /// Returns the node that should be the writer, as far as this node knows.
