@@ -1,7 +1,6 @@
 //! The parameters of one run. A seed selects a pool shape, a threat and a subset of the faults, because
 //! runs that differ widely reach more states than runs that all use every fault.
 
-use jesper_net::QueueLimits;
 use jesper_store::StoreConfig;
 use jesper_types::{Limits, TierTable};
 use rand::{Rng, SeedableRng};
@@ -56,7 +55,6 @@ pub struct Config {
     pub core_count: Option<usize>,
     /// The bandwidth of each machine in each direction. `None` is unlimited.
     pub bytes_per_second: Option<u64>,
-    pub queue_limits: QueueLimits,
     pub store: StoreConfig,
     /// Whether a sample of the saved writes is recovered from copies of the disks, which is slow for large stores.
     pub recovers_sampled_writes: bool,
@@ -93,7 +91,6 @@ impl Config {
             nodes_per_machine: 1,
             core_count: None,
             bytes_per_second: None,
-            queue_limits: QueueLimits::DEFAULT,
             store: StoreConfig::for_simulation(),
             recovers_sampled_writes: true,
             large_value_probability: 0.0,
@@ -158,6 +155,10 @@ impl Config {
             has_declared_sites: false,
             replays_statements: matches!(threat, Threat::LyingLab(_)) && rng.random(),
             eviction_interval: choose_value(rng, [None, None, None, Some(50 * MILLISECOND), Some(SECOND)]),
+            nodes_per_machine: choose_value(rng, [1, 1, 3]),
+            core_count: choose_value(rng, [None, None, Some(1), Some(2)]),
+            bytes_per_second: choose_value(rng, [None, None, Some(125_000_000), Some(2_500_000)]),
+            large_value_probability: if rng.random_bool(0.125) { 0.05 } else { 0.0 },
             ..Self::new_fault_free(seed)
         }
     }

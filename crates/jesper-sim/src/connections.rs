@@ -60,10 +60,10 @@ impl Simulation {
             }
         };
         let id = ConnectionId { source: packet.source, destination: packet.destination, lane };
+        let limits = self.get_machine(id.source).queue_limits;
         let queues = self.network.send_queues.entry(id.source).or_default();
         let connection = queues.connections.entry((id.destination, lane)).or_default();
-        let has_room =
-            |length| self.config.queue_limits.has_room(length, connection.queued_bytes, queues.queued_bytes);
+        let has_room = |length| limits.has_room(length, connection.queued_bytes, queues.queued_bytes);
         let length = match measured {
             Ok(length) if has_room(length) => HEADER_BYTES + length,
             result => return self.report_send_error(packet, &result.err().unwrap_or(NetError::QueueFull)),

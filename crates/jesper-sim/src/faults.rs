@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use jesper_net::QueueLimits;
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_store::MemoryDisk;
 use jesper_types::{NodeEntry, NodeList, NodeState, SecretKey, wire::Request};
@@ -23,6 +24,9 @@ use crate::{
 /// A saved value is on three replicas, so one copy survives this many faulty labs.
 const MAX_FAULTY_LABS: usize = 2;
 const MAX_ADDED_NODES: usize = 3;
+/// On a slow link, the traffic of a run fills these queues.
+const SMALL_QUEUE_LIMITS: QueueLimits =
+    QueueLimits { link_bytes: 2 << 10, endpoint_bytes: 8 << 10, reserved_link_bytes: 512 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::IntoStaticStr)]
 #[strum(prefix = "fault: ")]
@@ -53,6 +57,7 @@ pub enum Fault {
     Reboot,
     StalledMachine,
     SlowMachine,
+    SlowLink,
 }
 
 #[derive(Default)]
@@ -114,6 +119,12 @@ impl Simulation {
             Fault::Reboot => self.reboot_machine(index, duration),
             Fault::StalledMachine => self.stall_machine(index, duration),
             Fault::SlowMachine => self.machines[node.machine].slowdown = choose_value(rng, [1, 10, 100]),
+            Fault::SlowLink => {
+                let machine = &mut self.machines[node.machine];
+                let line = if rng.random_bool(0.75) { &mut machine.uplink } else { &mut machine.downlink };
+                line.bytes_per_second = Some(choose_value(rng, [25_000, 250_000]));
+                machine.queue_limits = choose_value(rng, [QueueLimits::DEFAULT, SMALL_QUEUE_LIMITS]);
+            }
             Fault::ClockJump => {
                 node.clock_offset = choose_value(rng, [-3600, -20, -1, 0, 1, 20, 3600]) * SECOND as i64;
                 self.wake_node(index, now);
@@ -152,7 +163,7 @@ impl Simulation {
     /// Ends every fault except lying.
     pub fn heal_faults(&mut self) -> CheckResult {
         self.heal_network();
-        self.machines.iter_mut().for_each(|machine| machine.slowdown = 1);
+        self.machines.iter_mut().for_each(|machine| machine.heal_faults(&self.config));
         for index in 0..self.nodes.len() {
             let node = &self.nodes[index];
             let is_stopping =

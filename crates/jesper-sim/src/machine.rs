@@ -6,6 +6,7 @@ use std::{
 };
 
 use jesper_event_loop::Meters;
+use jesper_net::QueueLimits;
 use jesper_types::{Timestamp, fault_injection::SIGNATURE_COUNTS};
 
 use crate::{
@@ -33,6 +34,8 @@ pub struct Machine {
     pub slowdown: u64,
     pub uplink: Line,
     pub downlink: Line,
+    /// Of each process on the machine.
+    pub queue_limits: QueueLimits,
     /// The scheduler's time minus the monotonic clock.
     pub clock_lag: u64,
 }
@@ -76,8 +79,16 @@ impl Machine {
             slowdown: 1,
             uplink: line,
             downlink: line,
+            queue_limits: QueueLimits::DEFAULT,
             clock_lag: 0,
         }
+    }
+
+    /// Restores the speed of the cores and the network interface, and the limits of the send queues.
+    pub fn heal_faults(&mut self, config: &Config) {
+        let Self { slowdown, uplink, downlink, queue_limits, .. } = Self::new(config);
+        (self.slowdown, self.uplink, self.downlink, self.queue_limits) =
+            (slowdown, uplink, downlink, queue_limits);
     }
 
     pub fn get_core_free_time(&self) -> Timestamp {
