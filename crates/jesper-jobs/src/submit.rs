@@ -130,6 +130,7 @@ impl PreparedJob {
             spec.pin_uploaded_file(&upload_file(store, local_file).await?);
         }
         spec.definition.validate()?;
+        jesper_types::test_hooks::reach_pause_point("after-job-file-uploads");
         Ok(spec)
     }
 }

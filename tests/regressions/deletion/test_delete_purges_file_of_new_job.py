@@ -3,8 +3,8 @@
 import os
 
 from regressions.harness.jobs import wait_for_job
+from regressions.harness.pause_points import finish_paused_command, start_paused_command
 from regressions.harness.pool import Pool
-from regressions.harness.support import MissedTriggerError, measure_wait
 
 
 def check_system(is_control):
@@ -17,17 +17,11 @@ def check_system(is_control):
         pool.run_checked("job", "cancel", "old")
         if is_control:
             pool.run_checked("job", "delete", "old")
-        submission = pool.start_command(
-            "job", "submit", "fit.sh", "--name", "new", "--environment", "packages", text=True, cwd=pool.root
-        )
+        arguments = ["job", "submit", "fit.sh", "--name", "new", "--environment", "packages"]
+        submission = start_paused_command(pool, "after-job-file-uploads", *arguments, cwd=pool.root)
         if not is_control:
-            # The marker shows that the environment's upload is in progress.
-            if measure_wait(lambda: pool.query_json("ls", "lab-00:_uploads/"), 60, 0.01) is None:
-                assert submission.poll() in (None, 0), submission.communicate()
-                raise MissedTriggerError("the upload of the environment was not observed")
-            pool.run_command("job", "delete", "old")
-        submission.communicate(timeout=120)
-        if submission.returncode:
+            pool.run_checked("job", "delete", "old", config=pool.create_client("lab-00"))
+        if finish_paused_command(submission):
             return None
         status = wait_for_job(pool, "new", 90)
         if status["state"] == "failed":
