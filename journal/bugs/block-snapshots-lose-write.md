@@ -15,3 +15,4 @@
 - **Tests:** `test_block_snapshots_lose_write`, which fails on release 0.3.0, `test_remounted_pool_serves_with_one_replica_down` and
   `reboot_or_new_mount_makes_the_store_unverified_once`. Only ext4 was tried, and no real reboot.
 - **Changed test:** The first one unmounted both disks to copy them, and then required a write from that minimal quorum, which is the cost above. It now freezes them instead.
+- **Later:** [Every start is unverified](../unverified-starts.md) since release 0.5.0, which replaces this detection and fixes what remained.

@@ -26,3 +26,4 @@
     Accepting a cut chain would let a lying last replica drop any history. Marking the cut needs a new transfer item, which nodes of 0.4.0 cannot decode.
 - **Tests:** `test_corrupt_sector_quarantines_node`, `test_corrupt_header_blocks_last_copy`, and the store's tests in `parity.rs`, which damage every block of every file.
   Tests of the other repairs now delete the parity files with their damage.
+- **Later:** The first [cannot be prevented](../unverified-starts.md#what-cannot-be-prevented). `test_damage_beyond_parity_gives_no_wrong_answer` requires that the loss is reported.

@@ -17,3 +17,4 @@
   - Trusting the recorded end after a crash without a reboot. A failure to write it is ignored, and a failed writeback is never seen.
   - A second sync per batch, which doubles the disk's part of each commit's latency.
 - **Tests:** `test_corrupt_sync_marker_costs_incarnation`, `test_corrupt_last_sector_costs_incarnation` and `a_damaged_last_block_after_a_clean_stop_keeps_the_incarnation`.
+- **Later:** The argument about zeros was wrong. Release 0.5.0 [trusts only a clean stop](../unverified-starts.md#log-recovery), and states the open case as a condition.

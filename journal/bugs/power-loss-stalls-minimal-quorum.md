@@ -1,4 +1,4 @@
-# After a power loss, a minimal quorum with two unverified stores refuses requests (open)
+# After a power loss, a minimal quorum with two unverified stores refuses requests
 
 - **Found by:** The simulator. No process-level test shows it.
 - **Symptom:** All nodes lose power, and two labs stay unreachable. Two of a shard's three reachable replicas start with unverified stores, and never promise.
@@ -11,3 +11,4 @@
   The checker stays as strict as it was.
 - **Reproduction:** `jesper-sim --seed 175` at a39ef2d. Any change of the protocol can move it to other seeds.
 - **Test:** The scenario `restart_minimal_quorum_with_two_unverified_stores`, expected to fail. It marks both stores directly, and failed in 8 of 8 seeds.
+- **Later:** [Every start is unverified](../unverified-starts.md) since release 0.5.0. The checker follows the stated condition, and `restart_minimal_quorum` requires the refusal.

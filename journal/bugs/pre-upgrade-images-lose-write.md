@@ -1,4 +1,4 @@
-# Two restored images from before release 0.4.0 lost a saved write (fixed after a reboot)
+# Two restored images from before release 0.4.0 lost a saved write
 
 - **Found by:** A model, as the remainder of [restored disk images](block-snapshots-lose-write.md).
 - **Symptom:** Two of a write's three replicas returned to their state from before the upgrade, while its other holders were down. Reads returned the old value.
@@ -12,3 +12,4 @@
 - **What remains:** An image that is restored without a reboot. Its files and its peers' answers equal those at the first start after the upgrade.
 - **Tests:** `test_pre_upgrade_images_lose_write_after_reboot`, which fails on 0.4.0, and `test_pre_upgrade_images_lose_write_without_reboot`, expected to fail.
   They use copies of a 0.2.0 directory as images, and a time namespace as the reboot.
+- **Later:** [Every start is unverified](../unverified-starts.md) since release 0.5.0, so no reboot is needed. `test_pre_upgrade_images_lose_write` replaces the three tests.

@@ -3,13 +3,15 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use jesper_store::NodeStore;
 use jesper_types::work::WorkerSettings;
 use jesper_types::{
-    ConfigError, DataKeys, FileMode, LabId, Membership, NodeId, SecretKey, read_toml, write_toml,
+    ConfigError, DataKeys, FileMode, LabId, Membership, NodeId, SecretKey, get_system_time, read_toml,
+    write_toml,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::NODE_FILE_NAME;
+use crate::{AdminError, NODE_FILE_NAME};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,6 +55,21 @@ impl NodeConfig {
 
     pub fn get_node_id(&self) -> NodeId {
         NodeId { lab: self.lab, key: self.secret_key.public_key() }
+    }
+
+    pub fn get_store<'a>(&'a self, node_directory: &'a Path) -> NodeStore<'a> {
+        NodeStore { node_directory, data_directory: &self.data_directory }
+    }
+
+    /// Gives up the node's store, and formats the data directory for a new one.
+    pub fn replace_disk(&self, node_directory: &Path) -> Result<(), AdminError> {
+        let incarnation = self.select_new_incarnation(&self.load_membership()?);
+        self.get_store(node_directory).replace_disk(incarnation).map_err(AdminError::Store)
+    }
+
+    /// A node that has forgotten its receipts and promises must never join a quorum as the same member again.
+    pub fn select_new_incarnation(&self, membership: &Membership) -> u64 {
+        get_system_time().max(membership.get_member(&self.get_node_id()).incarnation + 1)
     }
 
     /// Reads the pool config and the updates beside it, which include the node list that names this node.

@@ -43,8 +43,6 @@ pub struct ServiceContext {
     pub protected_paths: Vec<PathBuf>,
     /// The node's store may be younger than its lab, and so may never have held the lab's tier.
     pub has_new_disk: bool,
-    /// The data directory may be an old copy, whose cached tiers are outdated.
-    pub has_unverified_disk: bool,
     /// Receives all earned tiers, and whether the own lab's is only a lower bound, at the start and after each change.
     /// It must not block.
     pub on_tiers: Box<dyn Fn(Tiers, bool) + Send + Sync>,
@@ -72,7 +70,6 @@ impl JobService {
             settings,
             protected_paths,
             has_new_disk,
-            has_unverified_disk,
             on_tiers,
             scan_runtime,
         } = context;
@@ -92,15 +89,8 @@ impl JobService {
             result => result?,
         }
         let node = NodeId { lab: client.lab(), key: key.public_key() };
-        let tally = TallyService::new(
-            client.records(),
-            node,
-            state_directory,
-            has_new_disk,
-            has_unverified_disk,
-            on_tiers,
-            scan_runtime,
-        );
+        let tally =
+            TallyService::new(client.records(), node, state_directory, has_new_disk, on_tiers, scan_runtime);
         let executor = Arc::new(Executor::new(
             client.clone(),
             settings.clone(),

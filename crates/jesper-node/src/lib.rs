@@ -13,7 +13,6 @@ mod meters;
 mod metrics;
 mod services;
 mod sessions;
-mod store_mount;
 mod store_opening;
 mod store_origin;
 
@@ -53,7 +52,7 @@ pub enum NodeError {
     )]
     Cloned(String),
     #[error(
-        "data_directory {0} belongs to another node; set data_directory in node.toml to this node's own directory, or to an empty one"
+        "data_directory {0} belongs to another node; set data_directory in node.toml to this node's own directory"
     )]
     ForeignStore(PathBuf),
     #[error("cannot start the node's threads and services: {0}")]
@@ -89,7 +88,7 @@ impl Node {
         if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
-        let core = open_core(&config)?;
+        let (core, opened_directory) = open_core(&config, &directory)?;
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .event_interval(TASKS_PER_IO_POLL)
@@ -102,7 +101,8 @@ impl Node {
             return Err(NodeError::Cloned(address.into()));
         }
         let inbox = Arc::new(Inbox::default());
-        let (services, _services_runtime) = Services::start(&config, directory, &core, inbox.clone())?;
+        let (services, _services_runtime) =
+            Services::start(&config, directory, &opened_directory, &core, inbox.clone())?;
         let authenticator = Authenticator::new(core.membership().clone(), inbox.clone(), services.clone());
         let endpoint = Endpoint::new_node(create_identity(), Arc::new(authenticator.clone()));
 

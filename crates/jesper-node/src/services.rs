@@ -2,7 +2,7 @@
 //! They reach the pool like any client, with the node's key.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -56,6 +56,7 @@ impl Services {
     pub fn start(
         config: &NodeConfig,
         node_directory: PathBuf,
+        opened_directory: &Path,
         core: &Core,
         inbox: Arc<Inbox>,
     ) -> io::Result<(Self, [ServicesRuntime; 2])> {
@@ -67,19 +68,18 @@ impl Services {
         let environment = NetEnvironment::new(&membership, config.lab, &config.secret_key);
         let records =
             RecordClient::from_environment(environment, membership, config.lab, core.verifier().clone())
-                .with_spill_directory(&config.data_directory);
+                .with_spill_directory(opened_directory);
         let client =
             Client::new(records.clone(), config.data_keys.clone()).with_secret_key(&config.secret_key);
         let jobs = JobService::new(ServiceContext {
             client: client.clone(),
             key: config.secret_key.clone(),
-            state_directory: config.data_directory.join(JOBS_DIRECTORY),
+            state_directory: opened_directory.join(JOBS_DIRECTORY),
             disk_limit_bytes: config.disk_limit_bytes,
             settings: config.jobs.clone(),
             protected_paths: vec![node_directory, config.data_directory.clone()],
             has_new_disk: core.member().incarnation > 0
                 || !core.membership().is_first_node(&core.member().node),
-            has_unverified_disk: core.ledger().is_unverified(),
             on_tiers: Box::new(move |tiers, is_own_tier_unknown| {
                 inbox.push_input(Input::Tiers { tiers, is_own_tier_unknown })
             }),

@@ -79,8 +79,6 @@ pub(crate) struct Context {
     pub peer_clocks: PeerClocks,
     /// The peers that have told this process which of its node's log positions they remember.
     pub compared_peers: foldhash::HashSet<NodeId>,
-    /// Whether this process started from a store that may be older than the node's receipts.
-    pub has_unverified_disk: bool,
     /// Whether more than half of the directory nodes have answered this process.
     pub has_reached_directory_majority: bool,
     pub counters: Counters,
@@ -145,7 +143,6 @@ impl Context {
             is_own_tier_unknown: false,
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             unlogged_heads: UnloggedHeads::load(&ledger, now),
-            has_unverified_disk: ledger.is_unverified(),
             has_reached_directory_majority: false,
             membership,
             membership_check: MembershipCheck::default(),

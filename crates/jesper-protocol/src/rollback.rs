@@ -14,8 +14,6 @@ use crate::{
 };
 
 const POSITION_PREFIX: &[u8] = b"position/";
-/// Marks a store that was ever unverified. It stays, because a node cannot list the shards that its store lacks.
-pub(crate) const INCOMPLETE_STORE_KEY: &[u8] = b"incomplete-store";
 const ANNOUNCEMENT_INTERVAL: u64 = SECOND;
 const PERSISTENCE_INTERVAL: u64 = 10 * SECOND;
 
@@ -26,15 +24,10 @@ pub(crate) struct RollbackDetector {
     /// Positions that are newer than the ledger's copy.
     unsaved: BTreeMap<NodeId, Arc<Signed<LogPosition>>>,
     saved_at: Timestamp,
-    /// The ledger position after the stored shards have opened, and so copied the mark of an unverified store.
-    marked_position: Option<u64>,
 }
 
 impl RollbackDetector {
     pub fn new(context: &mut Context) -> Self {
-        if context.has_unverified_disk {
-            context.ledger.put_metadata(INCOMPLETE_STORE_KEY, Vec::new());
-        }
         let process_nonce = context.rng.random();
         let own = sign_position(context, process_nonce, context.ledger.durable_position());
         Self {
@@ -43,7 +36,6 @@ impl RollbackDetector {
             announced_at: Default::default(),
             unsaved: BTreeMap::new(),
             saved_at: context.now,
-            marked_position: None,
         }
     }
 
@@ -90,12 +82,6 @@ impl RollbackDetector {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        let ledger = &mut context.ledger;
-        if *self.marked_position.get_or_insert(ledger.appended_position()) <= ledger.durable_position()
-            && let Err(error) = ledger.remove_unverified_mark()
-        {
-            tracing::warn!(%error, "cannot remove the file `unverified` from the data directory");
-        }
         if context.poll_interval(&mut self.saved_at, PERSISTENCE_INTERVAL) || context.is_stopping {
             for (node, position) in std::mem::take(&mut self.unsaved) {
                 context.ledger.put_metadata(&get_metadata_key(&node), encode(&position));

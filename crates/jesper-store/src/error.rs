@@ -17,10 +17,26 @@ pub enum StoreError {
     Undecodable(String),
     #[error("data_directory is neither empty nor a node's data directory: it contains {0}")]
     ForeignFile(PathBuf),
+    #[error(
+        "data_directory {data_directory} {problem}; mount or restore the node's disk, and start the node again. Only if its data is lost for good, run `jesper node replace-disk --dir {node_directory}`"
+    )]
+    NoStore { data_directory: PathBuf, node_directory: PathBuf, problem: &'static str },
+    #[error(
+        "data_directory {data_directory} belongs to another node, or is an earlier store of this one; mount or restore the node's disk, and start the node again. Only if its data is lost for good, put an empty directory there and run `jesper node replace-disk --dir {node_directory}`"
+    )]
+    OtherStore { data_directory: PathBuf, node_directory: PathBuf },
+    #[error(
+        "{0} still holds a store, so nothing was changed; mount the new disk there or empty the directory first"
+    )]
+    NotEmpty(PathBuf),
     #[error("the data directory has format version {found}; this program supports versions 1 to {supported}")]
     UnsupportedVersion { found: u32, supported: u32 },
     #[error("data directory {0} is locked by another process")]
     Locked(PathBuf),
+    #[error(
+        "data_directory {0} was emptied, replaced, unmounted or mounted over while the node ran; put the node's store at that path, and start the node again"
+    )]
+    Detached(PathBuf),
     /// Only between `begin_deferral` and `end_deferral`.
     #[error("the log entry at position {position} is not in the page cache")]
     Deferred { position: u64 },

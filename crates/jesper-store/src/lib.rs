@@ -7,6 +7,7 @@ mod disk;
 mod error;
 mod ledger;
 pub mod log;
+mod node_store;
 
 pub use config::StoreConfig;
 pub use disk::{Disk, DiskFile, FileDisk, FileInfo, MemoryDisk, open_lock_file};
@@ -16,7 +17,5 @@ pub use ledger::{
     PageReader, PrefetchStep, ReadAccount, ReadTicket, RecordLocation, ResumePoint, ShardState, StagedCommit,
     StoreStatistics, StoredRecord, TransferItem, TransferPage,
 };
-pub use log::{
-    DiskRead, FinishedRead, WriteBatch, WriteResult, format_disk, mark_older_store_unverified,
-    quarantine_store,
-};
+pub use log::{DiskRead, FinishedRead, WriteBatch, WriteResult, format_disk, quarantine_store};
+pub use node_store::NodeStore;

@@ -30,8 +30,6 @@ def check_scenario(is_control, has_reboot):
             print(f"{lab}: batch {batch_index}: {errors[:1]}")
             if has_reboot:
                 pool.stop_nodes(pool.nodes, signal.SIGTERM)
-                for node in pool.nodes:
-                    (pool.get_data_directory(node) / "unverified").touch()
                 pool.start_nodes(pool.nodes)
             for arguments in [("ls", f"{lab}:data/"), ("rm", "--purge", f"{lab}:data/0/0")]:
 

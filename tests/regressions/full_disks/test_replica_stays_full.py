@@ -161,28 +161,26 @@ def test_full_survivor_blocks_repair(is_control):
 
 
 def test_unverified_full_replica_never_votes(is_control):
-    """Two full replicas restart with unverified stores, and the owner stops. `--control` does not mark the stores."""
+    """Two full replicas restart, and the owner stops. `--control` leaves them running."""
     with Pool() as pool:
         owner, full_nodes = pool.nodes[0], pool.nodes[-2:]
         fill_replicas(pool, full_nodes).put("lab-00:raw/key", b"value")
-        pool.stop_nodes(full_nodes, signal.SIGTERM)
-        for node in [] if is_control else full_nodes:
-            (pool.get_data_directory(node) / "unverified").touch()
-        pool.start_nodes(full_nodes)
+        if not is_control:
+            pool.stop_nodes(full_nodes, signal.SIGTERM)
+            pool.start_nodes(full_nodes)
         pool.stop_node(owner, signal.SIGTERM)
         answer = pool.get_value("lab-00:raw/key", pool.create_client("lab-01"), "45s")
         assert answer == (0, "value"), f"expected the value from five running replicas, got {answer}"
 
 
 def test_purge_after_reboot_of_full_replicas(is_control):
-    """All nodes restart with unverified stores while two replicas are full. `--control` does not mark the stores."""
+    """All nodes restart while two replicas are full. `--control` leaves them running."""
     with Pool() as pool:
         full_nodes = pool.nodes[-2:]
         fill_replicas(pool, full_nodes)
-        pool.stop_nodes(pool.nodes, signal.SIGTERM)
-        for node in [] if is_control else pool.nodes:
-            (pool.get_data_directory(node) / "unverified").touch()
-        pool.start_nodes(pool.nodes)
+        if not is_control:
+            pool.stop_nodes(pool.nodes, signal.SIGTERM)
+            pool.start_nodes(pool.nodes)
         pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
         for node in full_nodes:
             check_purge(pool, node)

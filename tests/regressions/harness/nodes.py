@@ -106,6 +106,11 @@ class NodeSet:
         self.stop_nodes([node], signal_number)
 
     def erase_disk(self, node):
-        """Replaces the data directory of the stopped `node` by an empty one."""
+        """Replaces the data directory of the stopped `node` by an empty one, as an operator does."""
         shutil.rmtree(self.get_data_directory(node))
         self.get_data_directory(node).mkdir()
+        self.format_new_disk(node)
+
+    def format_new_disk(self, node):
+        command = [self.binary, "node", "replace-disk", "--dir", self.get_node_directory(node)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)

@@ -1,6 +1,6 @@
-"""Causes a possible loss."""
+"""Causes and accepts a possible loss."""
 
-from .support import require_within
+from .support import require_within, wait_until
 
 
 def erase_disks_and_accept_loss(pool, lost_nodes):
@@ -16,3 +16,24 @@ def erase_disks_and_accept_loss(pool, lost_nodes):
         return result.returncode == 0 and not result.stderr
 
     require_within(accept_loss, 60, "the acceptance")
+
+
+def read_through_loss(pool, address, saved_value):
+    """Returns the value of `address`, which may differ from `saved_value` only after lab-00 has accepted a reported loss."""
+    read_value = lambda: pool.get_value(address, pool.create_client("lab-00"))
+
+    def has_value_or_report():
+        exit_code, text = read_value()
+        assert exit_code == 4 or (exit_code, text) == (0, saved_value), f"got {exit_code}, {text!r} without a report"
+        return exit_code == 0 or pool.list_problems("possible_loss")
+
+    assert wait_until(has_value_or_report, 120), f"expected the value or a reported loss: {pool.describe_problems()}"
+    answers = []
+
+    def has_answer_after_acceptance():
+        pool.run_command("accept-loss", config=pool.create_client("lab-00"), timeout="3s")
+        answers.append(read_value())
+        return answers[-1][0] == 0
+
+    assert wait_until(has_answer_after_acceptance, 120), f"expected a value after `accept-loss`, got {answers[-1]}"
+    return answers[-1][1]

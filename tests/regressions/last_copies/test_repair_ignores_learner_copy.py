@@ -38,7 +38,7 @@ def check_pool(pool, is_control):
         pool.run_admin("lab1", "node", "drain", "n1")
     for node in DESTROYED_NODES:
         pool.stop_node(node, signal.SIGKILL)
-        shutil.rmtree(pool.get_node_directory(node) / "data")
+        pool.erase_disk(node)
     for node in DESTROYED_NODES:
         pool.start_node(node)
     time.sleep(2)

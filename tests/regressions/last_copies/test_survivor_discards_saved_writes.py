@@ -47,7 +47,7 @@ def check_pool(pool, is_control):
         raise HarnessError("the shard did not split")
     for node in DESTROYED_NODES:
         pool.stop_node(node, signal.SIGKILL)
-        shutil.rmtree(pool.get_node_directory(node) / "data")
+        pool.erase_disk(node)
     for node in [*DESTROYED_NODES, SURVIVOR]:
         pool.start_node(node)
 

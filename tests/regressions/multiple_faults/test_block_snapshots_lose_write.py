@@ -1,6 +1,7 @@
 """Two of a saved write's three replicas start from an older disk image, while its other holders are down.
 
-An image keeps the change times of its files, so only the new mount shows it. `--control` keeps the current images.
+Nothing on their disks shows the rollback, and no running peer remembers a later log position.
+`--control` keeps the current images.
 """
 
 import shutil
@@ -56,7 +57,6 @@ def test_block_snapshots_lose_write(is_control):
     check_rollback(is_control, restore_snapshot)
 
 
-@pytest.mark.xfail(strict=False, reason="nothing on the node shows such a rollback")
 @pytest.mark.requires_device("/dev/loop-control")
 def test_rollbacks_without_new_mount_lose_write(is_control):
     check_rollback(is_control, roll_back_in_place)
@@ -73,10 +73,8 @@ def check_rollback(is_control, roll_back):
         pool.save_value(ADDRESS, "old")
         pool.wait_until_healthy()
         pool.stop_nodes(replicas[3:])
-        pool.stop_nodes(restored, signal.SIGTERM)
         for node in restored:
             create_snapshot(pool, node)
-        pool.start_nodes(restored)
         pool.save_value(ADDRESS, "new", timeout="60s")
         pool.stop_nodes([writer, third_holder])
         pool.stop_nodes(restored, signal.SIGTERM)
@@ -94,7 +92,7 @@ def check_rollback(is_control, roll_back):
 
 @pytest.mark.requires_device("/dev/loop-control")
 def test_remounted_pool_serves_with_one_replica_down(is_control):
-    """Every store is unverified, as after a reboot of all machines. `--control` keeps the mounts."""
+    """All machines but one reboot. `--control` keeps the mounts."""
     with Pool() as pool:
         members = pool.nodes[:-1]
         for node in members:

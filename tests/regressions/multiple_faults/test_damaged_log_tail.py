@@ -5,14 +5,16 @@ import time
 
 import pytest
 
-from regressions.harness.disk_faults import fill_file_system, mount_ext4
+from regressions.harness.disk_faults import fill_file_system, mount_ext4, pause_process
 from regressions.harness.pool import Pool
+from regressions.harness.support import wait_until
+from regressions.multiple_faults.test_corrupt_sync_marker_costs_incarnation import find_last_frame
+from regressions.multiple_faults.test_two_rollbacks_lose_write import SYNC_MARKER_KIND
 
 ADDRESS = "lab-00:data/key"
 SYNC_MARKER_BYTES = 25
 
 
-@pytest.mark.xfail(strict=False, reason="a corrupt marker before zeros counts as a torn write")
 def test_corrupt_marker_hides_zeroed_batch(is_control):
     """Three replicas get the state after a power loss, a corrupt sync marker, and zeros in the batches after it.
 
@@ -26,31 +28,30 @@ def test_corrupt_marker_hides_zeroed_batch(is_control):
         time.sleep(1)
         pool.stop_nodes(pool.nodes[4:])
         time.sleep(1)
-        directories = [pool.get_data_directory(node) for node in pool.nodes[1:4]]
-        unsynced_files = {
-            path: path.read_bytes()
-            for directory in directories
-            for pattern in ("last-segment-*", "*.segment.parity")
-            for path in directory.glob(pattern)
-        }
+        marker_offsets, unsynced_files = {}, {}
+        for node in pool.nodes[1:4]:
+            with pause_process(pool.processes[node]):
+                segment = max(pool.get_data_directory(node).glob("*.segment"))
+                marker_offsets[segment], _ = find_last_frame(segment.read_bytes(), SYNC_MARKER_KIND)
+                parity = segment.with_suffix(".segment.parity")
+                unsynced_files[parity] = parity.read_bytes()
         pool.save_value(ADDRESS, "new")
         pool.stop_nodes(pool.nodes[:4])
         for path, contents in unsynced_files.items():
             path.write_bytes(contents)
-        for directory in directories:
-            marker_offset = int.from_bytes(max(directory.glob("last-segment-*")).read_bytes(), "little")
-            with open(max(directory.glob("*.segment")), "r+b") as file:
+        for segment, marker_offset in marker_offsets.items():
+            with open(segment, "r+b") as file:
                 end_offset = len(file.read().rstrip(b"\0"))
                 file.seek(marker_offset)
                 file.write((b"U" * (SYNC_MARKER_BYTES + is_control)).ljust(end_offset - marker_offset, b"\0"))
         pool.start_nodes(pool.nodes[1:])
+        pool.wait_until_listening(pool.nodes[1:])
         for _ in range(5):
             assert pool.get_value(ADDRESS, pool.create_client("lab-00")) != (0, "old")
             time.sleep(1)
 
 
 @pytest.mark.requires_device("/dev/loop-control")
-@pytest.mark.xfail(strict=False, reason="recovery writes the quarantine file before it frees the segment's space")
 def test_full_node_with_corrupt_tail_cannot_start(is_control):
     """A full node applies a purge and stops, and its last 300 bytes are overwritten. `--control` leaves free space."""
     with Pool(timeout="20s") as pool:
@@ -73,5 +74,5 @@ def test_full_node_with_corrupt_tail_cannot_start(is_control):
             file.seek(max(0, end_offset - 300))
             file.write(b"U" * min(300, end_offset))
         pool.start_node(node)
-        time.sleep(3)
-        assert pool.processes[node].poll() is None, pool.read_log(node)[-300:]
+        wait_until(lambda: pool.processes[node].poll() is not None or pool.get_metrics(node), 60)
+        assert pool.get_metrics(node), pool.read_log(node)[-300:]

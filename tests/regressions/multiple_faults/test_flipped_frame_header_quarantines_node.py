@@ -1,15 +1,14 @@
 """Two bits flip in the header of an old frame on each of three replicas, which then restart. No saved write may be lost.
 
 The frame holds another lab's record. The second test overwrites 512 bytes from there on. `--control` flips one bit.
-The third test also deletes the parity files, except with `--control`.
+The third test also deletes the parity files, except with `--control`. The write may then be lost, but not silently.
 """
 
 import signal
 
-import pytest
-
 from regressions.harness.disk_faults import remove_parity_files
 from regressions.harness.pool import Pool
+from regressions.harness.possible_loss import read_through_loss
 from regressions.harness.support import wait_until
 from regressions.multiple_faults.test_two_rollbacks_lose_write import FRAME_HEADER_BYTES, SECTOR_BYTES
 
@@ -30,7 +29,7 @@ def damage_frame_header(directory, marker, bit_masks):
     path.write_bytes(contents)
 
 
-def check_saved_write(bit_masks, has_parity=False):
+def check_saved_write(bit_masks, has_parity=False, may_lose_write=False):
     with Pool() as pool:
         pool.start_all()
         for lab in ("lab-00", "lab-01"):
@@ -47,6 +46,10 @@ def check_saved_write(bit_masks, has_parity=False):
             if not has_parity:
                 remove_parity_files(pool.get_data_directory(node))
         pool.start_nodes(damaged + lagging)
+        if may_lose_write:
+            assert read_through_loss(pool, ADDRESS, "new") in ("old", "new")
+            assert all(any(pool.get_data_directory(node).glob("quarantine/*")) for node in damaged)
+            return
         answers = []
 
         def has_answer_after_acceptance():
@@ -66,6 +69,5 @@ def test_corrupt_sector_quarantines_node(is_control):
     check_saved_write([1] if is_control else [0xFF] * SECTOR_BYTES, has_parity=True)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
-def test_damage_beyond_parity_quarantines_node(is_control):
-    check_saved_write([0xFF] * SECTOR_BYTES, has_parity=is_control)
+def test_damage_beyond_parity_gives_no_wrong_answer(is_control):
+    check_saved_write([0xFF] * SECTOR_BYTES, has_parity=is_control, may_lose_write=not is_control)

@@ -17,6 +17,15 @@ REFUSED_EXIT_CODE = 8
 
 
 def test_old_disk_reports_false_quota(is_control):
+    check_quota(is_control, restarts_before_recount=False)
+
+
+def test_second_restart_keeps_old_tier(is_control):
+    """The restored node first runs alone, so it restarts before it can count any receipt."""
+    check_quota(is_control, restarts_before_recount=True)
+
+
+def check_quota(is_control, restarts_before_recount):
     with Pool(*LAYOUT, timeout="60s") as pool:
         node, backup = pool.nodes[0], pool.root / "backup"
         set_job_setting(pool, node, "allow_native", "true")
@@ -41,6 +50,13 @@ def test_old_disk_reports_false_quota(is_control):
         if not is_control:
             shutil.rmtree(pool.get_data_directory(node))
             backup.rename(pool.get_data_directory(node))
+        if restarts_before_recount:
+            other_nodes = pool.nodes[1:]
+            pool.signal_nodes(other_nodes, signal.SIGSTOP)
+            pool.start_node(node)
+            require_within(lambda: pool.get_metrics(node), 60, "the node to run")
+            pool.stop_node(node, signal.SIGTERM)
+            pool.signal_nodes(other_nodes, signal.SIGCONT)
         pool.start_node(node)
         is_refused = wait_until(lambda: put_value(10) == REFUSED_EXIT_CODE, 20, 0.5)
         assert not is_refused, "a put within the earned quota was refused"

@@ -45,7 +45,7 @@ def check_upload_after_loss(is_control):
         for node in destroyed:
             pool.stop_node(node)
         for node in destroyed:
-            shutil.rmtree(pool.node_directories[node] / "data")
+            pool.erase_disk(node)
             pool.start_node(node)
 
         def accept_losses():

@@ -4,11 +4,11 @@ They start from a copy of their directory. With `has_zeroed_sector` they keep th
 marker and one sector of the write's batch.
 """
 
-import shutil
 import time
 
 from regressions.harness.disk_faults import remove_parity_files
 from regressions.harness.pool import Pool
+from regressions.old_disks.support import create_backups, restore_backups
 
 ADDRESS = "lab-00:data/key"
 NEW_VALUE = "new-value " * 300
@@ -39,20 +39,16 @@ def check_rollbacks(is_control, has_zeroed_sector=False):
         location = pool.locate_key(ADDRESS)
         replicas, writer = location["replicas"], location["writer"]
         restored = [] if is_control else replicas[:2]
-        pool.stop_nodes(pool.nodes)
-        for node in restored:
-            shutil.copytree(pool.get_node_directory(node) / "data", pool.root / node)
         holders = [writer, *replicas[:3]]
-        pool.start_nodes(holders)
+        pool.stop_nodes(node for node in pool.nodes if node not in holders)
+        create_backups(pool, restored)
         pool.save_value(ADDRESS, NEW_VALUE, timeout="20s")
         pool.stop_nodes(holders)
         for node in restored:
-            directory = pool.get_node_directory(node) / "data"
             if has_zeroed_sector:
-                damage_last_batch(directory)
+                damage_last_batch(pool.get_data_directory(node))
             else:
-                shutil.rmtree(directory)
-                shutil.move(pool.root / node, directory)
+                restore_backups(pool, [node])
         late_nodes = [writer, replicas[2]]
         pool.start_nodes(node for node in pool.nodes if node not in late_nodes)
         time.sleep(3)

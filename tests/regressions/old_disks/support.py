@@ -6,7 +6,7 @@ import time
 
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.network_faults import enable_firewall
-from regressions.harness.support import MissedTriggerError, wait_until
+from regressions.harness.support import MissedTriggerError, require_within, wait_until
 
 ADDRESS = "lab-00:data/key"
 
@@ -23,6 +23,21 @@ def restore_backups(pool, nodes):
     for node in nodes:
         shutil.rmtree(pool.get_data_directory(node))
         shutil.move(pool.root / node, pool.get_data_directory(node))
+
+
+def verify_logs_with(pool, address, nodes, helpers):
+    """Starts the replicas `nodes` of `address` and the `helpers`, and kills those once `nodes` have verified their logs.
+
+    A node saves its peers' log positions only after 10 s, so the helpers then know of no later one than before.
+    """
+    pool.start_nodes([*helpers, *nodes])
+    shard_id = bytes.fromhex(pool.locate_key(address, timeout="60s")["shard"])
+
+    def has_caught_up(node):
+        return count_occurrences(pool, node, shard_id) and pool.get_metrics(node).get("catching_up_shards") == 0
+
+    require_within(lambda: all(map(has_caught_up, nodes)), 60, f"{nodes} to catch up")
+    pool.stop_nodes(helpers)
 
 
 def start_with_second_writer(pool):

@@ -10,7 +10,7 @@ from regressions.harness.membership import require_lab_success, retire_node, run
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within
 
-from .support import ADDRESS, create_backups, restore_backups
+from .support import ADDRESS, create_backups, restore_backups, verify_logs_with
 
 
 def replace_replicas(pool, nodes):
@@ -37,7 +37,7 @@ def test_old_disks_skip_check_after_move(is_control):
         pool.stop_nodes(restored)
         replace_replicas(pool, retired)
         pool.stop_nodes(lagging)
-        pool.start_nodes(restored)
+        verify_logs_with(pool, ADDRESS, restored, lagging)
         pool.save_value(ADDRESS, "new", timeout="60s")
         pool.stop_nodes(pool.processes)
         restore_backups(pool, [] if is_control else restored)

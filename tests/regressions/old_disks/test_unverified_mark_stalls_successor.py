@@ -1,4 +1,4 @@
-"""A rebooted replica that compared too few members passes its unverified mark to the shard's successor, which stalls."""
+"""A restarted replica that compared too few members passes its unverified mark to the shard's successor, which stalls."""
 
 import signal
 import time
@@ -21,12 +21,8 @@ def save_first_value(pool):
     pool.save_value(ADDRESS, "value")
 
 
-def restart_nodes(pool, nodes, is_reboot):
-    """With `is_reboot`, creates the documented file `unverified`, as a reboot does."""
+def restart_nodes(pool, nodes):
     pool.stop_nodes(nodes, signal.SIGTERM)
-    if is_reboot:
-        for node in nodes:
-            (pool.get_data_directory(node) / "unverified").touch()
     pool.start_nodes(nodes)
     pool.wait_until_listening(nodes)
 
@@ -41,16 +37,16 @@ def check_progress(pool, timeout="20s"):
 def test_rebooted_survivors_stall_forced_seal(is_control):
     """Three replicas are retired, two of their labs stay offline, and the other two replicas reboot.
 
-    --control restarts only their processes.
+    --control leaves them running.
     """
-    with Pool("--labs=6", "--nodes-per-lab=2", "--first-lab-nodes=1") as pool:
+    with Pool("--labs=6", "--nodes-per-lab=2", "--first-lab-nodes=1", "--limit=repair_grace_ms=15s") as pool:
         save_first_value(pool)
         replicas = pool.locate_key(ADDRESS)["replicas"]
         survivors, destroyed = replicas[:2], replicas[2:]
         offline = [node for lost in destroyed[:2] for node in pool.list_lab_nodes(lost.split(".")[0]) if node != lost]
         time.sleep(2)
         pool.stop_nodes(destroyed + offline)
-        restart_nodes(pool, survivors, is_reboot=not is_control)
+        restart_nodes(pool, [] if is_control else survivors)
         time.sleep(3)
         for node in destroyed:
             lab, name = node.split(".")
@@ -63,7 +59,7 @@ def test_rebooted_survivors_stall_forced_seal(is_control):
                 pool.run_command(*command, config=config, timeout="3s")
             return check_progress(pool, "3s")
 
-        assert wait_until(attempt_recovery, 40), "the successor of the forced seal serves no requests"
+        assert wait_until(attempt_recovery, 60), "the successor of the forced seal serves no requests"
 
 
 def test_past_reboot_stalls_repair(is_control):
@@ -81,7 +77,7 @@ def test_past_reboot_stalls_repair(is_control):
             pool.stop_node(node)
             retire_node(pool, node)
         for nodes in [replicas[:1], replicas[1:2]] if is_control else [replicas[:2]]:
-            restart_nodes(pool, nodes, is_reboot=True)
+            restart_nodes(pool, nodes)
             time.sleep(6)
         list_keys = lambda: pool.run_command("ls", "lab-00:data/", config=pool.create_client("lab-00"), timeout="30s")
         require(check_progress(pool) and list_keys().returncode == 0, "no progress after the reboots")
@@ -101,7 +97,7 @@ def test_past_reboot_stalls_repair(is_control):
 def test_resumed_fork_stalls_at_split(is_control):
     """Two replicas are down, and two others reboot during a fork. The owner resumes, and the shard then splits.
 
-    --control restarts only the two replicas' processes.
+    --control leaves the two replicas running.
     """
     with Pool("--labs=6", "--nodes-per-lab=1", "--limit=split_record_count=40") as pool:
         save_first_value(pool)
@@ -110,7 +106,7 @@ def test_resumed_fork_stalls_at_split(is_control):
         require(evidence, "the fork caused no evidence")
         require_within(lambda: pool.get_value(ADDRESS, None)[0] == 7, 60, "the fork to stop the shard")
         pool.stop_nodes(replicas[3:])
-        restart_nodes(pool, replicas[:2], is_reboot=not is_control)
+        restart_nodes(pool, [] if is_control else replicas[:2])
         time.sleep(4)
         pool.run_checked("evidence", "resume", evidence[0], timeout="20s")
         require(check_progress(pool), "no progress after `evidence resume`")

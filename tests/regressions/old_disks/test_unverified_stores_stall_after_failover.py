@@ -1,6 +1,6 @@
-"""A pool stops during a failover, and all its stores become unverified. Four replicas and the owner's nodes start again.
+"""A pool stops during a failover. Four replicas and the owner's nodes start again.
 
-They must save a write. `--control` marks no store.
+They must save a write. `--control` also starts the fifth replica.
 """
 
 from regressions.harness.disk_faults import delay_log_syncs
@@ -18,8 +18,6 @@ def test_unverified_stores_stall_after_failover(is_control):
         start_campaign(pool, candidate, shard, replicas[:3])
         pool.stop_node(candidate)
         pool.stop_nodes(pool.processes)
-        for node in [] if is_control else pool.nodes:
-            (pool.get_data_directory(node) / "unverified").touch()
-        pool.start_nodes([candidate, former_writer, *replicas[:4]])
+        pool.start_nodes([candidate, former_writer, *replicas[: 5 if is_control else 4]])
         result = pool.put_value(ADDRESS, "new", timeout="60s")
         assert result.returncode == 0, result.stderr

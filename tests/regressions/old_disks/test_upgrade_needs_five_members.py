@@ -1,6 +1,7 @@
-"""Three replicas and the owner's nodes start from directories of release 0.2.0. They must save a write.
+"""Three replicas and the owner's nodes start from directories of release 0.2.0. They must refuse writes until a fourth
+replica is up.
 
-`--control` starts all nodes.
+`--control` starts all nodes, and expects no refusal.
 """
 
 import shutil
@@ -8,15 +9,15 @@ import subprocess
 from pathlib import Path
 
 from regressions.harness.pool import Pool
+from regressions.harness.support import describe_result
 
 ADDRESS = "lab-00:raw/counter"
 ARCHIVE = Path(__file__).parents[2] / "compatibility/format-2/main.tar.xz"
 
 
 def extract_fixture(pool):
-    """With `--touch`, the segments' modification and change times agree, as in a directory that was never copied."""
     shutil.rmtree(pool.directory)
-    subprocess.run(["tar", "--extract", "--touch", "--file", ARCHIVE, "--directory", pool.root, "pool"], check=True)
+    subprocess.run(["tar", "--extract", "--file", ARCHIVE, "--directory", pool.root, "pool"], check=True)
     pool.node_directories = {f"{path.parts[-3]}.{path.name}": path for path in pool.directory.glob("lab-*/nodes/*")}
 
 
@@ -28,5 +29,10 @@ def test_upgrade_needs_five_members(is_control):
         pool.stop_nodes(pool.nodes)
         extract_fixture(pool)
         pool.start_nodes(pool.nodes if is_control else pool.list_lab_nodes("lab-00") + replicas[:3])
+        if not is_control:
+            pool.wait_until_listening(pool.processes)
+            result = pool.put_value(ADDRESS, "value", timeout="10s")
+            assert result.returncode == 4, f"expected a refusal, got {describe_result(result)}"
+            pool.start_node(replicas[3])
         result = pool.put_value(ADDRESS, "value", timeout="60s")
         assert result.returncode == 0, result.stderr

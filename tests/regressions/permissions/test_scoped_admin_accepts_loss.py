@@ -1,6 +1,5 @@
 """A user whose scope is the namespace `notes` accepts a possible loss of a shard that holds only `raw`."""
 
-import shutil
 import time
 
 from regressions.harness.pool import Pool
@@ -36,7 +35,7 @@ def check_acceptance(is_control):
         for node in ["lab-03.n00", "lab-04.n00", "lab-05.n00"]:
             pool.stop_node(node)
         for node in ["lab-03.n00", "lab-04.n00", "lab-05.n00"]:
-            shutil.rmtree(pool.node_directories[node] / "data")
+            pool.erase_disk(node)
             pool.start_node(node)
 
         def read_key():

@@ -1,7 +1,5 @@
 """`accept-loss` must not report that nothing remains while a range still waits for its forced seal."""
 
-import shutil
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
 
@@ -17,7 +15,7 @@ def test_accept_loss_precedes_forced_seal(is_control):
         destroyed_nodes = [] if is_control else pool.query_checked("locate", ADDRESS)[0]["replicas"][:3]
         pool.stop_nodes(destroyed_nodes)
         for node in destroyed_nodes:
-            shutil.rmtree(pool.get_node_directory(node) / "data")
+            pool.erase_disk(node)
         result = pool.run_command("accept-loss", timeout="60s" if is_control else "5s")
         assert result.returncode == (0 if is_control else 4), describe_result(result)
         pool.start_nodes(destroyed_nodes)

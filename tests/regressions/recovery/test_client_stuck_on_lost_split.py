@@ -4,7 +4,6 @@ Two replicas are cut off. The other four members save writes and split the shard
 Those four then restart with empty disks. The control writes too few keys for a split.
 """
 
-import shutil
 import time
 
 from regressions.harness.pool import Pool
@@ -28,7 +27,7 @@ def check_scenario(is_control):
         pool.query_checked("get", "lab-00:data/first", "-o", pool.root / "value", lab="lab-01")
         for node in destroyed_nodes:
             pool.stop_node(node)
-            shutil.rmtree(pool.get_node_directory(node) / "data")
+            pool.erase_disk(node)
         for node in pool.nodes:
             pool.start_node(node)
 

@@ -30,7 +30,7 @@ def check_system(is_control):
         destroyed_nodes = [*replicas[2:], "lab-00.n00"]
         for node in destroyed_nodes:
             pool.stop_node(node)
-            shutil.rmtree(pool.get_node_directory(node) / "data")
+            pool.erase_disk(node)
         shutil.rmtree(pool.directory / "lab-00" / "state", ignore_errors=True)
         for node in [*replicas, "lab-00.n00"]:
             pool.start_node(node)

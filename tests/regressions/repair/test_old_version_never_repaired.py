@@ -5,7 +5,6 @@ The fifth replica starts with an empty disk. The control flips the bits in recen
 """
 
 import asyncio
-import shutil
 import time
 
 import jesper
@@ -41,7 +40,7 @@ def check_scenario(is_control):
         for node, value in corrupt_values.items():
             flip_bit(pool, node, value)
         pool.stop_node(emptied_node)
-        shutil.rmtree(pool.get_data_directory(emptied_node))
+        pool.erase_disk(emptied_node)
         pool.start_node(emptied_node)
 
         def list_unrepaired_nodes():

@@ -107,6 +107,7 @@ impl DevPool {
         let mut started_nodes = Vec::new();
         let mut children = self.children.lock().unwrap_or_else(PoisonError::into_inner);
         for node in nodes.into_iter().filter(|node| node.find_pid().is_none()) {
+            node.accept_data_directory()?;
             children.push(node.spawn(&self.executable, self.is_detached)?);
             started_nodes.push(node);
         }

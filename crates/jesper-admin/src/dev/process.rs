@@ -12,6 +12,7 @@ use std::process::{Child, Command};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
+use jesper_store::StoreError;
 use jesper_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -79,7 +80,7 @@ impl DevNode {
         self.send_signal(Signal::CONT)
     }
 
-    /// Empties the data directory of a stopped node, like a replaced disk.
+    /// Empties the data directory of a stopped node, like a replaced disk. [`super::DevPool::start_nodes`] formats it.
     pub fn wipe(&self) -> Result<(), AdminError> {
         if self.find_pid().is_some() {
             return Err(self.create_error("must be stopped before its data directory is emptied"));
@@ -87,6 +88,18 @@ impl DevNode {
         let result =
             fs::remove_dir_all(&self.data_directory).and_then(|()| fs::create_dir(&self.data_directory));
         result.map_err(AdminError::wrap_io("empty", &self.data_directory))
+    }
+
+    /// Does what an operator must do before the node starts from an empty directory, or from an earlier store.
+    pub(super) fn accept_data_directory(&self) -> Result<(), AdminError> {
+        let config = NodeConfig::load(&self.directory)?;
+        let store = config.get_store(&self.directory);
+        match store.lock_disk() {
+            Err(StoreError::NoStore { .. }) => config.replace_disk(&self.directory),
+            Err(StoreError::OtherStore { .. }) => store.remove_record().map_err(AdminError::Store),
+            // The node's log reports any other error.
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn request_stop(&self) -> Result<(), AdminError> {

@@ -66,7 +66,7 @@ pub(crate) struct TallyService {
     earned_tiers: Mutex<EarnedTiers>,
     /// The node has a new disk, so its own lab may have earned a higher tier than the one in `earned_tiers`.
     is_own_tier_unknown: AtomicBool,
-    /// The same for a disk that may be an old copy. Its tiers were earned, so the node still answers polls.
+    /// The same for any other disk, which may be an old copy. Its tiers were earned, so the node still answers polls.
     is_own_tier_outdated: AtomicBool,
     tiers_save_lock: tokio::sync::Mutex<()>,
     /// The penalized labs with the time at which the node reported them.
@@ -89,18 +89,16 @@ impl TallyService {
         node: NodeId,
         state_directory: PathBuf,
         has_new_disk: bool,
-        has_unverified_disk: bool,
         on_tiers: Box<dyn Fn(Tiers, bool) + Send + Sync>,
         scan_runtime: Handle,
     ) -> Arc<Self> {
         let removal_count = load_cache(&state_directory.join(REMOVAL_COUNT_FILE_NAME));
         let is_own_tier_unknown = has_new_disk && removal_count.is_none();
-        let is_own_tier_outdated = has_unverified_disk && !is_own_tier_unknown;
         let earned_tiers = EarnedTiers {
             tiers: load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default(),
             removal_count: removal_count.unwrap_or_default(),
         };
-        on_tiers(earned_tiers.tiers.clone(), is_own_tier_unknown || is_own_tier_outdated);
+        on_tiers(earned_tiers.tiers.clone(), true);
         let client = client.clone().with_timeout(READ_TIMEOUT);
         let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
@@ -114,7 +112,7 @@ impl TallyService {
             last_pass: Mutex::new((Instant::now(), 0)),
             earned_tiers: Mutex::new(earned_tiers),
             is_own_tier_unknown: is_own_tier_unknown.into(),
-            is_own_tier_outdated: is_own_tier_outdated.into(),
+            is_own_tier_outdated: (!is_own_tier_unknown).into(),
             tiers_save_lock: Default::default(),
             penalties: Mutex::default(),
             on_tiers,

@@ -80,7 +80,8 @@ impl MountCache {
                 move || normalize_metadata(directory.path(), keeps_file_times).map(|()| directory);
             run_blocking(normalize).await.map_err(JobError::from)
         };
-        let path = mount.directory.get_or_try_init(create_directory).await?.path().to_owned();
+        // A sandbox is another process, and cannot follow a path through this one's descriptors.
+        let path = mount.directory.get_or_try_init(create_directory).await?.path().canonicalize()?;
         Ok((path, mount))
     }
 

@@ -1,5 +1,6 @@
 //! Starting, stopping and monitoring a node.
 
+use jesper_admin::NodeConfig;
 use jesper_client::ReadOptions;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -7,21 +8,34 @@ use tokio::net::TcpStream;
 use crate::harness::{TestPool, create_key, wait_until};
 
 #[tokio::test]
-async fn an_empty_or_damaged_data_directory_gets_a_higher_incarnation() {
+async fn a_replaced_disk_or_a_damaged_store_gets_a_higher_incarnation() {
     let mut pool = TestPool::start(1).await;
     let (client, node) = (pool.connect_client(0), pool.get_node(1).clone());
     client.put(create_key("k"), "value").await.unwrap();
-    let mut restart_with = async |change_file: fn(std::path::PathBuf)| {
+    let mut restart_with = async |change_file: fn(std::path::PathBuf), replaces_disk: bool| {
         pool.stop_node(1);
         let paths = std::fs::read_dir(&node.data_directory).unwrap().map(|entry| entry.unwrap().path());
         paths.filter(|path| path.is_file()).for_each(change_file);
+        if replaces_disk {
+            NodeConfig::load(&node.directory).unwrap().replace_disk(&node.directory).unwrap();
+        }
         pool.start_node(1).await;
         pool.connect_client(0).get_node_status(node.id).await.unwrap().member.incarnation
     };
-    assert_eq!(restart_with(drop).await, 0);
-    let after_wipe = restart_with(|path| std::fs::remove_file(path).unwrap()).await;
-    let after_damage = restart_with(|path| std::fs::write(path, [0x55; 4096]).unwrap()).await;
-    assert!(0 < after_wipe && after_wipe < after_damage);
+    let overwrite_file = |path| std::fs::write(path, [0x55; 4096]).unwrap();
+    let overwrite_checkpoint =
+        |path: std::path::PathBuf| std::fs::write(path.with_file_name("checkpoint"), [0x55; 4096]).unwrap();
+    let incarnations = [
+        restart_with(drop, false).await,
+        restart_with(|path| std::fs::remove_file(path).unwrap(), true).await,
+        restart_with(overwrite_checkpoint, false).await,
+        restart_with(overwrite_file, true).await,
+    ];
+    assert!(
+        incarnations[0] == 0 && incarnations.is_sorted_by(|earlier, later| earlier < later),
+        "{incarnations:?}"
+    );
+    assert_eq!(restart_with(drop, false).await, incarnations[3]);
     let page = client.get(client.lab(), &create_key("k"), ReadOptions::default()).await.unwrap();
     assert_eq!(page.get_live().unwrap().value, Some("value".into()));
 }

@@ -1,7 +1,8 @@
 //! Two checks that a started replica passes before it joins quorums, in addition to its recovery.
 //!
 //! Recovery needs only three other members. With the replica, they can all lack a saved write if two have an old disk,
-//! or if they were retired while they were down.
+//! or if they were retired while they were down. A restored disk can equal one that never had the later writes, so
+//! every process starts with unverified logs, also for the shards that its store lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,13 +17,12 @@ use crate::{
     context::Context,
     gossip::Gossip,
     message::{LogState, ShardMessage},
-    rollback::INCOMPLETE_STORE_KEY,
 };
 
 const REQUEST_INTERVAL: u64 = 400 * MILLISECOND;
 /// The requests that only the owner's nodes get, before all directory nodes do.
 const OWNER_REQUEST_COUNT: usize = 3;
-/// The value of a shard's mark after [`Rejoin::mark_copy_erased`]. Otherwise it is empty.
+/// The value of a shard's metadata entry while `is_copy_erased` holds. Format versions 3 and 4 also have empty ones.
 const ERASED_COPY_MARK: &[u8] = &[1];
 
 #[derive(Default)]
@@ -31,8 +31,7 @@ pub(crate) struct Rejoin {
     is_log_unverified: bool,
     /// The log is unverified because this replica has erased it, so its receipts prove no rollback.
     pub(super) is_copy_erased: bool,
-    /// The log is verified, but an earlier process may have signed in a successor, whose members can differ. The stored
-    /// mark stays meanwhile, so a restart repeats the verification.
+    /// The log is verified, but an earlier process may have signed in a successor, whose members can differ.
     may_have_joined_successor: bool,
     may_be_retired: bool,
     /// This node is neither a replica nor a node of the owner.
@@ -44,24 +43,20 @@ pub(crate) struct Rejoin {
     /// On a learner: per replica, the last counter in its first state as a verified member.
     verified_counters: BTreeMap<NodeId, Option<Counter>>,
     requested_at: Timestamp,
+    /// The members that have got a request in return for their own.
+    requested_in_return: BTreeSet<NodeId>,
     retirement_request_count: usize,
 }
 
 impl Rejoin {
-    /// Must run before the ledger creates the shard.
     pub(super) fn load(context: &mut Context, id: &ShardId) -> Self {
-        let is_stored = context.ledger.get_shard(id).is_some();
-        let key = if is_stored { get_metadata_key(id) } else { INCOMPLETE_STORE_KEY.to_vec() };
-        let is_marked = context.ledger.get_metadata(&key).is_some();
         let mut rejoin = Self { may_be_retired: is_enforced(Rule::ExcludeRetirement), ..Self::default() };
         rejoin.is_learner = context.directory.get_shard(id).is_some_and(|shard| {
             shard.descriptor.owner != context.me.node.lab
                 && !shard.descriptor.has_replica_node(&context.me.node)
         });
         rejoin.is_copy_erased = context.ledger.get_metadata(&get_metadata_key(id)) == Some(ERASED_COPY_MARK);
-        let is_unverified = (is_marked || rejoin.is_copy_erased || context.has_unverified_disk)
-            && is_enforced(Rule::VerifyOldLog);
-        rejoin.set_log_unverified(context, id, is_unverified);
+        rejoin.set_log_unverified(context, id, is_enforced(Rule::VerifyOldLog));
         rejoin
     }
 
@@ -74,7 +69,6 @@ impl Rejoin {
         // A learner's comparison assumes three holders, and a forced seal can have fewer.
         let is_unchecked_learner = parent.is_learner
             && creation.is_some_and(|succession| succession.is_forced())
-            && context.ledger.get_metadata(INCOMPLETE_STORE_KEY).is_some()
             && is_enforced(Rule::VerifyOldLog);
         self.set_log_unverified(context, id, parent.is_marked() && !is_new_shard || is_unchecked_learner);
     }
@@ -97,16 +91,14 @@ impl Rejoin {
             ..Self::default()
         };
         self.set_log_unverified(context, id, true);
+        context.ledger.put_metadata(&get_metadata_key(id), ERASED_COPY_MARK.to_vec());
     }
 
-    /// The log orders the removal of the mark after the commits that justify it.
+    /// The log orders the removal of [`ERASED_COPY_MARK`] after the commits that justify it.
     fn set_log_unverified(&mut self, context: &mut Context, id: &ShardId, is_unverified: bool) {
         self.is_log_unverified = is_unverified;
         self.is_copy_erased &= is_unverified;
-        if self.is_marked() {
-            let mark = if self.is_copy_erased { ERASED_COPY_MARK } else { &[] };
-            context.ledger.put_metadata(&get_metadata_key(id), mark.to_vec());
-        } else {
+        if !self.is_copy_erased {
             context.ledger.delete_metadata(&get_metadata_key(id));
         }
     }
@@ -217,6 +209,15 @@ impl LocalShard {
             comparison_nonce: self.comparison_nonces.own,
         };
         self.send_message(context, to, ShardMessage::LogState(Box::new(state)));
+        // A member that has started later missed the last request, and the next one is up to an interval away.
+        if self.rejoin.is_marked()
+            && self.is_checked_member(context)
+            && !self.rejoin.log_states.contains_key(&to)
+            && self.list_compared_nodes(context).contains(&to)
+            && self.rejoin.requested_in_return.insert(to)
+        {
+            self.send_message(context, to, ShardMessage::RequestLogState(self.opened_at));
+        }
     }
 
     pub(super) fn handle_log_state(

@@ -1,14 +1,36 @@
 //! Progress with the fewest members that the trust model promises it for, from the state that the faults left.
 
-use jesper_types::NodeId;
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::{KeyRange, NodeId, QUORUM_SIZE, Shard};
 use rand::{Rng, seq::IteratorRandom};
 
-use super::CheckResult;
-use crate::{config::Threat, simulation::Simulation};
+use super::{CheckResult, Property};
+use crate::{
+    config::Threat,
+    network::{Endpoint, Payload},
+    scheduler::SECOND,
+    simulation::Simulation,
+};
+
+/// The time for which a fifth member stays up after it has allowed progress.
+const FIFTH_MEMBER_DURATION: u64 = 2 * SECOND;
+
+/// What a member of a shard reports about its log.
+struct MemberState {
+    is_unverified: bool,
+    /// The nodes to which it has promised a term after that of its last commit.
+    candidates: Vec<NodeId>,
+}
 
 impl Simulation {
     /// Requires lab 0's writes and reads to succeed with four replicas and one of its nodes, or with three replicas and
-    /// all of its nodes.
+    /// all of its nodes. Only a replica that cannot verify its log among those may need a fifth member, and only once.
     pub fn check_minimal_quorums(&mut self) -> CheckResult {
         if self.config.threat != Threat::None || self.nodes.iter().any(|node| node.has_lost_data) {
             return Ok(());
@@ -22,15 +44,105 @@ impl Simulation {
         let is_active = |node: &NodeId| node.lab == owner && self.membership.is_active(node);
         let writers = (0..self.nodes.len()).filter(|&index| is_active(&self.nodes[index].id));
         let writer = writers.choose(&mut self.rng).expect("a drained node is replaced in its lab");
-        let connected = Vec::from_iter((0..self.nodes.len()).filter(|&index| match self.nodes[index].lab {
-            0 => index == writer || lab_count == 2,
-            lab => !isolated_labs.contains(&lab),
-        }));
+        let list_nodes_outside = |simulation: &Self, labs: &[usize]| {
+            Vec::from_iter((0..simulation.nodes.len()).filter(|&index| match simulation.nodes[index].lab {
+                0 => index == writer || lab_count == 2,
+                lab => !labs.contains(&lab),
+            }))
+        };
+        let connected = list_nodes_outside(self, &isolated_labs);
         self.heal_faults()?;
         self.connect_only(&connected);
         self.publish_membership(writer);
         self.statistics.increment("runs with minimal quorums");
+        let Err(violation) = self.require_progress() else { return Ok(()) };
+        if violation.property != Property::Convergence || !self.needs_fifth_member(&connected)? {
+            return Err(violation);
+        }
+        self.statistics.increment("runs that need a fifth member");
+        self.connect_only(&list_nodes_outside(self, &isolated_labs[1..]));
+        self.require_progress()?;
+        self.run_for(FIFTH_MEMBER_DURATION)?;
+        self.connect_only(&connected);
+        self.require_progress()
+    }
+
+    fn require_progress(&mut self) -> CheckResult {
         self.write_to_each_shard(0, &self.merge_directories()?)?;
-        self.read_chains(owner).map(drop)
+        self.read_chains(self.pool.labs[0].id).map(drop)
+    }
+
+    /// Returns whether an unverified replica of lab 0 has neither three verified members nor any four among `connected`.
+    fn needs_fifth_member(&mut self, connected: &[usize]) -> CheckResult<bool> {
+        let directory = self.merge_directories()?;
+        for shard in Vec::from_iter(directory.list_shards(&self.pool.labs[0].id, &KeyRange::full())) {
+            let mut replicas = Vec::from_iter(
+                shard.descriptor.replicas.iter().map(|replica| self.node_indexes[&replica.node]),
+            );
+            replicas.retain(|index| connected.contains(index));
+            let states = self.query_member_states(&shard, replicas[0], connected)?;
+            if replicas.iter().any(|&index| self.lacks_members(&shard, index, &replicas, &states)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Applies the rule of `docs/storage.md` to the replica `index`, which reaches `replicas` and the nodes in `states`.
+    fn lacks_members(
+        &self,
+        shard: &Shard,
+        index: usize,
+        replicas: &[usize],
+        states: &BTreeMap<usize, MemberState>,
+    ) -> bool {
+        let is_unverified = |index: &usize| states.get(index).is_some_and(|state| state.is_unverified);
+        let mut unverified_flags =
+            Vec::from_iter(replicas.iter().filter(|other| **other != index).map(is_unverified));
+        let stored = self.get_core(index).and_then(|core| core.ledger().get_shard(&shard.id));
+        let last_writer = stored.and_then(|stored| stored.last_head()).map(|head| head.signer.node);
+        let candidates = states.values().flat_map(|state| state.candidates.iter().copied());
+        let writers = BTreeSet::from_iter(candidates.chain(last_writer).map(|node| self.node_indexes[&node]));
+        if writers.iter().all(|writer| states.contains_key(writer)) {
+            unverified_flags.push(writers.iter().any(is_unverified));
+        }
+        let verified_count = unverified_flags.iter().filter(|is_unverified| !**is_unverified).count();
+        is_unverified(&index) && unverified_flags.len() < QUORUM_SIZE && verified_count + 1 < QUORUM_SIZE
+    }
+
+    /// Asks each of `nodes` for its state of `shard`, in the name of the replica `requester`.
+    fn query_member_states(
+        &mut self,
+        shard: &Shard,
+        requester: usize,
+        nodes: &[usize],
+    ) -> CheckResult<BTreeMap<usize, MemberState>> {
+        const REQUEST_ID: u64 = 0;
+        let (shard_id, states) = (shard.id, Rc::new(RefCell::new(BTreeMap::new())));
+        let captured = states.clone();
+        self.network.diversion = Some(Box::new(move |packet| match (packet.source, &packet.payload) {
+            (Endpoint::Node(index), Payload::Peer(PeerMessage::Shard(id, ShardMessage::LogState(state))))
+                if *id == shard_id =>
+            {
+                let last_term = state.last_counter.map(|counter| counter.term);
+                let promises = state.promised_terms.iter().filter(|(_, term)| Some(*term) > last_term);
+                let candidates = promises.map(|(candidate, _)| candidate.node).collect();
+                captured
+                    .borrow_mut()
+                    .insert(index, MemberState { is_unverified: state.is_unverified, candidates });
+                state.request_id == REQUEST_ID
+            }
+            _ => false,
+        }));
+        for &index in nodes {
+            let node = &self.nodes[index].id;
+            if node.lab == shard.descriptor.owner || shard.descriptor.has_replica_node(node) {
+                let request = PeerMessage::Shard(shard_id, ShardMessage::RequestLogState(REQUEST_ID));
+                self.send_peer_message(requester, index, request);
+            }
+        }
+        self.run_for(SECOND)?;
+        self.network.diversion = None;
+        Ok(states.take())
     }
 }

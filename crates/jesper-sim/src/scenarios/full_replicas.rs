@@ -6,12 +6,7 @@ use jesper_types::{
     wire::{Request, Response},
 };
 
-use super::{
-    Roles,
-    quarantine::put_value,
-    rejoins::{get_first_shard, mark_unverified},
-    seals::split_first_shard,
-};
+use super::{Roles, quarantine::put_value, rejoins::get_first_shard, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
@@ -87,7 +82,7 @@ pub fn restart_full_replica_without_owner(simulation: &mut Simulation, roles: Ro
 pub fn reboot_full_replicas_without_owner(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     fill_replicas(simulation, &roles.replicas[..2])?;
     roles.writers.into_iter().for_each(|index| simulation.crash_node(index, true));
-    roles.replicas.iter().try_for_each(|&index| reboot_machine(simulation, index))?;
+    roles.replicas.iter().try_for_each(|&index| restart_process(simulation, index))?;
     simulation.run_for(10 * SECOND)?;
     let error = simulation.try_get()?.get_error();
     ensure!(error.is_none(), Convergence, "a get with five replicas up failed: {error:?}");
@@ -273,13 +268,6 @@ fn wait_for_erasure(simulation: &mut Simulation, indexes: &[usize]) -> CheckResu
     })
 }
 
-fn reboot_machine(simulation: &mut Simulation, index: usize) -> CheckResult {
-    simulation.crash_node(index, false);
-    mark_unverified(simulation, index);
-    simulation.start_node(index)
-}
-
-/// A power loss could leave an unverified store.
 fn restart_process(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.crash_node(index, false);
     simulation.start_node(index)

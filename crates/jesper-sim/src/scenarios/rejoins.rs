@@ -14,7 +14,6 @@ use crate::{
     checkers::{CheckResult, ensure},
     liar::{carries_commits, is_fetch_reply},
     network::{Endpoint, Packet, Payload},
-    node::open_ledger,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -38,14 +37,14 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restore_two_learners_after_move,
     restart_two_rebooted_learners_at_move,
     restore_two_replicas_beside_uncertified_seal,
-    verify_disks_with_fewest_members,
+    restart_members_in_turn,
+    restart_five_members,
+    restart_minimal_quorum,
+    restart_two_replicas_of_minimal_quorum,
     verify_disks_after_unfinished_failover,
     restart_retired_replicas,
     restart_replicas_with_owner_offline,
 ];
-
-pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
-    list_scenarios![restart_minimal_quorum_with_two_unverified_stores,];
 
 /// Two replicas of a saved write return from backups, while its other holders are unreachable.
 pub fn restore_two_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
@@ -280,7 +279,6 @@ pub fn report_promises_to_invented_incarnations(
         link == [replicas[0], writers[1]] && matches!(message, ShardMessage::RequestLogState(_))
     });
     simulation.crash_node(replicas[0], false);
-    mark_unverified(simulation, replicas[0]);
     simulation.start_node(replicas[0])?;
     simulation.run_for(2 * SECOND)?;
     let request_count = request_count.get();
@@ -313,7 +311,6 @@ pub fn report_invented_writer_to_rebooted_replicas(
     simulation.connect_only(&[replicas[0], replicas[1], replicas[4]]);
     for &index in &replicas[..2] {
         simulation.crash_node(index, false);
-        mark_unverified(simulation, index);
         simulation.start_node(index)?;
     }
     simulation.run_for(2 * SECOND)?;
@@ -345,7 +342,6 @@ pub fn reboot_replicas_in_turn_beside_invented_writer(
         // The liar answers first.
         simulation.connect_only(&[index, liar]);
         simulation.crash_node(index, false);
-        mark_unverified(simulation, index);
         simulation.start_node(index)?;
         simulation.run_for(SECOND)?;
         simulation.connect_only(&[replicas[0], replicas[1], replicas[2], liar, writers[0]]);
@@ -358,7 +354,7 @@ pub fn reboot_replicas_in_turn_beside_invented_writer(
     simulation.finish_run()
 }
 
-/// An unverified store restarts again before it learns of a shard. It must still compare that shard's log.
+/// A new node restarts twice before it learns of a shard. It must still compare that shard's log.
 pub fn open_shard_after_second_restart(
     simulation: &mut Simulation,
     Roles { replicas, .. }: Roles,
@@ -367,7 +363,6 @@ pub fn open_shard_after_second_restart(
     let index = simulation.nodes.len() - 1;
     simulation.connect_only(&[]);
     simulation.crash_node(index, false);
-    mark_unverified(simulation, index);
     simulation.start_node(index)?;
     simulation.run_for(2 * SECOND)?;
     simulation.restart_immediately(index)?;
@@ -411,14 +406,16 @@ pub fn restore_two_learners_after_move(simulation: &mut Simulation, roles: Roles
 }
 
 /// As [`move_two_replicas_to_rebooted_nodes`], but the learners' processes restart before they learn of the seal.
+/// Earlier processes may then have signed in the successor, so a fifth member must be up once.
 pub fn restart_two_rebooted_learners_at_move(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     for index in move_to_rebooted_nodes(simulation, roles, true)? {
         simulation.crash_node(index, false);
         simulation.start_node(index)?;
     }
     simulation.network.filter = None;
-    simulation.require_put()?;
-    simulation.require_get()?;
+    let mut nodes = Vec::from_iter(0..simulation.nodes.len());
+    nodes.retain(|index| !roles.replicas[..2].contains(index) && !roles.writers[1..].contains(index));
+    require_wait_for_fifth_member(simulation, &nodes, roles.replicas[0])?;
     simulation.finish_run()
 }
 
@@ -499,7 +496,6 @@ fn move_to_rebooted_nodes(
     spare_nodes.retain(|index| !replicas.contains(index) && !writers.contains(index));
     for &index in &spare_nodes {
         simulation.crash_node(index, false);
-        mark_unverified(simulation, index);
         simulation.start_node(index)?;
     }
     simulation.run_for(5 * SECOND)?;
@@ -535,49 +531,77 @@ fn move_to_rebooted_nodes(
     Ok([spare_nodes[0], spare_nodes[1]])
 }
 
-/// One unverified disk costs no availability, and neither does a pool of them while five members are up.
-pub fn verify_disks_with_fewest_members(
+/// A rolling restart needs no further member, beside the writer or beside a fourth replica.
+pub fn restart_members_in_turn(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    let minimal_quorum = [replicas[0], replicas[1], replicas[2], writers[0]];
-    let five_members = [replicas[0], replicas[1], replicas[2], replicas[3], writers[0]];
-    for (members, unverified_count) in [(&minimal_quorum[..], 1), (&five_members[..], 5)] {
+    let with_writer = [replicas[0], replicas[1], replicas[2], writers[0]];
+    let with_other_node = [replicas[0], replicas[1], replicas[2], replicas[3], writers[1]];
+    for (members, restart_count) in [(&with_writer[..], 3), (&with_other_node[..], 5)] {
         simulation.connect_only(members);
-        // A power loss could tear a write, and so make a further disk unverified.
-        members.iter().for_each(|&index| simulation.crash_node(index, false));
-        members[..unverified_count].iter().for_each(|&index| mark_unverified(simulation, index));
-        members.iter().try_for_each(|&index| simulation.start_node(index))?;
-        simulation.require_put()?;
-        simulation.require_get()?;
+        for &index in &members[..restart_count] {
+            simulation.restart_immediately(index)?;
+            simulation.require_put()?;
+            simulation.require_get()?;
+        }
     }
-    simulation.finish_run()?;
-    simulation.run_for(5 * SECOND)?;
-    let key = [b"unverified/".as_slice(), &get_first_shard(simulation).0].concat();
-    for index in replicas {
-        let ledger = simulation.get_core(index).expect("the node runs").ledger();
-        let is_marked = ledger.is_unverified() || ledger.get_metadata(&key).is_some();
-        ensure!(!is_marked, Convergence, "Node({index}) is still unverified");
-    }
-    Ok(())
-}
-
-/// A power loss leaves two of the three reachable replicas unverified. `check_minimal_quorums` requires progress there.
-pub fn restart_minimal_quorum_with_two_unverified_stores(
-    simulation: &mut Simulation,
-    Roles { writers, replicas }: Roles,
-) -> CheckResult {
-    let members = [&replicas[..3], &writers[..]].concat();
-    simulation.connect_only(&members);
-    members.iter().for_each(|&index| simulation.crash_node(index, true));
-    // A torn last batch has the same effect, but only in some seeds.
-    replicas[..2].iter().for_each(|&index| mark_unverified(simulation, index));
-    members.iter().try_for_each(|&index| simulation.start_node(index))?;
-    simulation.require_put()?;
     simulation.finish_run()
 }
 
-/// Four replicas have promised a term that never started. All stores are unverified, and the fifth replica is down.
+/// Five members that restart together verify each other.
+pub fn restart_five_members(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let members = [replicas[0], replicas[1], replicas[2], replicas[3], writers[0]];
+    simulation.connect_only(&members);
+    members.iter().try_for_each(|&index| simulation.restart_immediately(index))?;
+    simulation.require_put()?;
+    simulation.require_get()?;
+    simulation.finish_run()
+}
+
+/// Four members restart together. Two of them could have old disks, so they must wait for a fifth.
+pub fn restart_minimal_quorum(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let nodes = [&replicas[..3], &writers[..]].concat();
+    simulation.connect_only(&nodes);
+    nodes.iter().try_for_each(|&index| simulation.restart_immediately(index))?;
+    require_wait_for_fifth_member(simulation, &nodes, replicas[3])?;
+    simulation.finish_run()
+}
+
+/// The same holds if only the processes of two replicas restart.
+pub fn restart_two_replicas_of_minimal_quorum(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let nodes = [&replicas[..3], &writers[..]].concat();
+    simulation.connect_only(&nodes);
+    replicas[..2].iter().for_each(|&index| simulation.crash_node(index, false));
+    replicas[..2].iter().try_for_each(|&index| simulation.start_node(index))?;
+    require_wait_for_fifth_member(simulation, &nodes, replicas[3])?;
+    simulation.finish_run()
+}
+
+/// Requires that the connected `nodes` refuse calls, and that they serve them alone once they have reached `fifth_member`.
+fn require_wait_for_fifth_member(
+    simulation: &mut Simulation,
+    nodes: &[usize],
+    fifth_member: usize,
+) -> CheckResult {
+    simulation.run_for(5 * SECOND)?;
+    ensure!(simulation.try_put()?.get_error().is_some(), Durability, "two unverified members saved a write");
+    ensure!(simulation.try_get()?.get_error().is_some(), Linearizability, "two unverified members voted");
+    simulation.connect_only(&[nodes, &[fifth_member]].concat());
+    simulation.require_put()?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.connect_only(nodes);
+    simulation.require_put()?;
+    simulation.require_get().map(drop)
+}
+
+/// Four replicas have promised a term that never started. All members restart, and the fifth replica is down.
 pub fn verify_disks_after_unfinished_failover(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
@@ -591,7 +615,6 @@ pub fn verify_disks_after_unfinished_failover(
     }
     simulation.run_for(50 * MILLISECOND)?;
     members.iter().for_each(|&index| simulation.crash_node(index, false));
-    members.iter().for_each(|&index| mark_unverified(simulation, index));
     members.iter().try_for_each(|&index| simulation.start_node(index))?;
     simulation.require_put()?;
     simulation.finish_run()
@@ -625,7 +648,7 @@ pub fn restart_retired_replicas(simulation: &mut Simulation, Roles { replicas, .
     simulation.require_forced_seal()
 }
 
-/// Restarted replicas serve reads without their owner once most directory nodes have answered.
+/// Replicas that restart in turn serve reads without their owner once most directory nodes have answered.
 pub fn restart_replicas_with_owner_offline(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
@@ -633,8 +656,10 @@ pub fn restart_replicas_with_owner_offline(
     let mut nodes = Vec::from_iter(0..simulation.nodes.len());
     nodes.retain(|index| !writers.contains(index) && *index != replicas[4]);
     simulation.connect_only(&nodes);
-    nodes.iter().try_for_each(|&index| simulation.restart_immediately(index))?;
-    simulation.require_get()?;
+    for &index in &nodes {
+        simulation.restart_immediately(index)?;
+        simulation.require_get()?;
+    }
     simulation.finish_run()
 }
 
@@ -651,17 +676,13 @@ fn restart_from_backups(simulation: &mut Simulation, restored: &[usize]) -> Chec
     let nodes = Vec::from_iter(0..simulation.nodes.len());
     nodes.iter().for_each(|&index| simulation.crash_node(index, true));
     simulation.connect_only(&[]);
-    for &index in restored {
-        simulation.restore_or_create_backup(index);
-        mark_unverified(simulation, index);
-    }
+    restored.iter().for_each(|&index| simulation.restore_or_create_backup(index));
     nodes.iter().try_for_each(|&index| simulation.start_node(index))
 }
 
 fn restart_from_backup(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.crash_node(index, true);
     simulation.restore_or_create_backup(index);
-    mark_unverified(simulation, index);
     simulation.start_node(index)
 }
 
@@ -676,12 +697,6 @@ fn limit_replication(simulation: &mut Simulation, nodes: &[usize]) {
 
 fn is_prepare(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Shard(_, ShardMessage::Prepare { .. }))
-}
-
-/// Does what a node does when it finds that its files are copies.
-pub(super) fn mark_unverified(simulation: &mut Simulation, index: usize) {
-    let mut ledger = open_ledger(simulation.nodes[index].disk.clone()).expect("the disk has no fault");
-    ledger.mark_unverified().expect("the disk has no fault");
 }
 
 pub(super) fn get_first_shard(simulation: &Simulation) -> ShardId {

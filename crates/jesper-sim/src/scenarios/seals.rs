@@ -77,7 +77,10 @@ pub fn read_from_replaced_replicas(
             PeerMessage::Ping
                 | PeerMessage::Shard(
                     _,
-                    ShardMessage::Append { .. } | ShardMessage::Propose(_) | ShardMessage::Fetch(_)
+                    ShardMessage::Append { .. }
+                        | ShardMessage::Propose(_)
+                        | ShardMessage::Fetch(_)
+                        | ShardMessage::RequestLogState(_)
                 )
         )
     });

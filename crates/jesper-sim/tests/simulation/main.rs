@@ -51,9 +51,7 @@ fn scenarios_violate_no_property() {
 fn scenarios_of_open_bugs_fail() {
     for scenario in &*OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
-            "replace_lying_learner" | "restart_minimal_quorum_with_two_unverified_stores" => {
-                Property::Convergence
-            }
+            "replace_lying_learner" => Property::Convergence,
             "fail_over_with_two_restarted_full_replicas" => Property::Convergence,
             name => panic!("{name} has no expected violation"),
         };

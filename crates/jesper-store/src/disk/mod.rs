@@ -20,6 +20,8 @@ pub use file::FileDisk;
 pub use memory::MemoryDisk;
 pub use ownership::open_lock_file;
 
+use crate::StoreError;
+
 /// The unit that a power loss keeps or loses whole.
 pub(crate) const SECTOR_BYTES: usize = 512;
 
@@ -47,6 +49,10 @@ pub trait Disk: Send + Sync {
     fn sync_subdirectory(&self, directory: &str) -> io::Result<()>;
     /// Returns the free space of the file system.
     fn get_available_bytes(&self) -> io::Result<u64>;
+    /// Fails if the store is no longer at the path where it was opened, so that a restart would not find it.
+    fn check_attachment(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
     /// Returns a number that the authors of stored values cannot predict.
     fn generate_salt(&self) -> u64;
 }

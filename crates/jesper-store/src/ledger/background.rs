@@ -152,6 +152,9 @@ impl Ledger {
         if self.background.uptime >= self.background.next_tick_at {
             self.background.next_tick_at = self.background.uptime + TICK_INTERVAL;
             self.log_settles();
+            if let Err(error) = self.log.check_attachment() {
+                self.damage.get_or_init(|| error);
+            }
             self.log.refresh_available_space();
             self.measure_log_growth();
             self.log.store_corrections();

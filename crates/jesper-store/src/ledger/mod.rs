@@ -35,7 +35,6 @@ mod shard;
 mod space;
 mod stage;
 mod tail;
-mod verification;
 mod work_meter;
 
 use std::cell::OnceCell;

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
-use super::last_segment::{record_durable_position, record_last_segment};
 use super::parity::{ParityLock, append_parity};
 use super::segment::SegmentName;
 use super::space::{RESERVE_FILE, ReserveState, create_reserve_file};
@@ -30,13 +29,11 @@ pub(super) struct ActiveFile {
     pub file: Arc<dyn DiskFile>,
     pub length: u64,
     zeros_end: u64,
-    /// The file `last-segment-START`, once it names this segment.
-    marker: Option<Arc<dyn DiskFile>>,
 }
 
 impl ActiveFile {
     pub fn new(file: Arc<dyn DiskFile>, length: u64) -> Self {
-        Self { file, length, zeros_end: 0, marker: None }
+        Self { file, length, zeros_end: 0 }
     }
 }
 
@@ -193,18 +190,11 @@ impl SegmentAppend {
         }
         active.zeros_end = active.zeros_end.max(self.zeros.end);
         file.sync().map_err(make_fatal)?;
-        if active.marker.is_none() && !self.bytes.is_empty() {
-            // An outdated marker only detects less, so a full directory must not fail the append.
-            active.marker = record_last_segment(disk, self.segment_start).ok();
-        }
         if is_new_segment {
             disk.sync_directory().map_err(make_fatal)?;
         }
         let end_offset = self.offset + self.bytes.len() as u64;
         write_sync_marker(file, self.segment_start, end_offset, self.salt)?;
-        if let Some(marker) = &active.marker {
-            let _ = record_durable_position(&**marker, self.segment_start + end_offset);
-        }
         let _guard = self.parity_lock.lock();
         append_parity(disk, &name, file, self.offset, &self.bytes);
         Ok(active)

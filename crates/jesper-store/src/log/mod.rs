@@ -14,7 +14,6 @@ pub(crate) mod frame;
 mod garbage;
 mod holes;
 pub(crate) mod identity;
-mod last_segment;
 mod operation;
 pub(crate) mod parity;
 pub(crate) mod quarantine;
@@ -40,7 +39,6 @@ use jesper_types::status::QuarantinedData;
 pub(crate) use operation::FileOperation;
 pub use quarantine::quarantine_store;
 pub(crate) use read::{describe_corrupt_entry, describe_undecodable_entry};
-pub use recovery::mark_older_store_unverified;
 pub use replay::ReplayCursor;
 pub use segment::Extent;
 pub(crate) use segment::{SegmentName, normalize_extents, subtract_extents};
@@ -82,7 +80,6 @@ pub struct SegmentLog {
     is_append_in_flight: bool,
     is_waiting_for_space: bool,
     is_stopped: bool,
-    pub(crate) is_unverified: bool,
     available_bytes: u64,
     reserve: space::ReserveState,
     queued_operation: Option<FileOperation>,
@@ -146,6 +143,10 @@ impl SegmentLog {
     /// The position up to which entries survive a power loss. It never decreases, even across restarts.
     pub fn durable_position(&self) -> u64 {
         self.durable_position
+    }
+
+    pub(crate) fn check_attachment(&self) -> Result<(), crate::StoreError> {
+        self.disk.check_attachment()
     }
 
     pub fn is_append_in_flight(&self) -> bool {

@@ -6,7 +6,6 @@ use jesper_types::status::QuarantinedData;
 
 use super::SegmentLog;
 use super::identity::{CHECKPOINT_FILE, DAMAGE_FILE, IDENTITY_FILE, ROLLBACK_FILE};
-use super::last_segment::MARKER_PREFIX;
 use super::parity::PARITY_SUFFIX;
 use super::segment::SegmentName;
 use super::space::RESERVE_FILE;
@@ -79,9 +78,7 @@ pub fn quarantine_store(disk: &dyn Disk, cause: &str) -> io::Result<()> {
     let find_file = |name| files.iter().find(|file| file.name == name);
     let names = Vec::from_iter(files.iter().map(|file| file.name.as_str()).filter(|name| {
         let name = name.strip_suffix(PARITY_SUFFIX).unwrap_or(name);
-        [CHECKPOINT_FILE, ROLLBACK_FILE].contains(&name)
-            || SegmentName::parse(name).is_some()
-            || name.starts_with(MARKER_PREFIX)
+        [CHECKPOINT_FILE, ROLLBACK_FILE].contains(&name) || SegmentName::parse(name).is_some()
     }));
     if names.is_empty() {
         return Ok(());

@@ -9,10 +9,8 @@ use std::sync::Arc;
 use super::append::{ActiveFile, write_sync_marker};
 use super::frame::{SYNC_MARKER_BYTES, has_unknown_kind};
 use super::identity::{
-    CHECKPOINT_FILE, DAMAGE_FILE, FORMAT_VERSION, IDENTITY_FILE, ROLLBACK_FILE, UNVERIFIED_FILE,
-    read_identity, write_identity,
+    CHECKPOINT_FILE, DAMAGE_FILE, FORMAT_VERSION, IDENTITY_FILE, ROLLBACK_FILE, read_identity, write_identity,
 };
-use super::last_segment::{is_recorded_end, lacks_synced_entries};
 use super::operation::TEMPORARY_FILE;
 use super::parity::{
     PARITY_SUFFIX, complete_parity, count_charged_parity_bytes, get_parity_name, repair_bytes,
@@ -23,22 +21,15 @@ use super::segment::{Extent, Segment, SegmentName};
 use super::space::{RESERVE_FILE, ReserveState, write_with_reserve};
 use super::torn_tail::{scan_frames, scan_tail};
 use super::{FileOperation, OperationStatus, SegmentLog};
-use crate::disk::{make_fatal, read_with_filler, replace_bad_block};
+use crate::disk::{BLOCK_BYTES, make_fatal, read_with_filler, replace_bad_block};
 use crate::{Disk, FileInfo, StoreConfig, StoreError};
 
 /// The changes that `finish_recovery` must make.
 pub(crate) struct PendingRecovery {
     obsolete_files: Vec<String>,
-    invalid_tail: Option<InvalidTail>,
+    /// The bytes after the end of the log, if no crash explains them. They may have been synced.
+    damaged_tail: Option<Vec<u8>>,
     synced_position: u64,
-}
-
-/// The bytes after the end of the log, unless they are zeros.
-enum InvalidTail {
-    /// A crash explains them, or damage that leaves no room for a lost entry. So does a sector that was zeroed after its sync.
-    Torn,
-    /// No crash explains them, so they may have been synced.
-    Damaged(Vec<u8>),
 }
 
 impl SegmentLog {
@@ -81,7 +72,6 @@ impl SegmentLog {
             is_append_in_flight: false,
             is_waiting_for_space: false,
             is_stopped: false,
-            is_unverified: disk.list_files()?.iter().any(|file| file.name == UNVERIFIED_FILE),
             available_bytes: 0,
             reserve: ReserveState::Absent,
             queued_operation: None,
@@ -93,9 +83,9 @@ impl SegmentLog {
         if stored_end < synced_position {
             return Err(describe_gap(stored_end..synced_position));
         }
-        let invalid_tail = log.load_tail(synced_position)?;
+        let damaged_tail = log.load_tail(synced_position)?;
         log.durable_position = log.segments.last().map_or(0, |segment| segment.end);
-        Ok((log, PendingRecovery { obsolete_files, invalid_tail, synced_position }))
+        Ok((log, PendingRecovery { obsolete_files, damaged_tail, synced_position }))
     }
 
     /// Raises the format version, cuts off the invalid tail and makes all loaded entries durable.
@@ -110,16 +100,8 @@ impl SegmentLog {
         if std::mem::replace(&mut self.identity.version, FORMAT_VERSION) < FORMAT_VERSION {
             write_with_reserve(disk, || write_identity(disk, &self.identity))?;
         }
-        let end = self.durable_position + self.writing.len() as u64;
-        if matches!(recovery.invalid_tail, Some(InvalidTail::Torn))
-            || recovery.invalid_tail.is_none() && lacks_synced_entries(disk, end)?
-        {
-            write_with_reserve(disk, || Ok(create_unverified_file(disk)?))?;
-            self.is_unverified = true;
-        }
-        if let Some(InvalidTail::Damaged(bytes)) = recovery.invalid_tail {
-            disk.create_file(ROLLBACK_FILE)?;
-            write_with_reserve(disk, || quarantine_tail(self, end, &bytes))?;
+        if let Some(bytes) = recovery.damaged_tail {
+            self.keep_damaged_tail(&bytes)?;
         }
         self.rewrite_tail()?;
         self.load_parity(recovery.synced_position)?;
@@ -158,18 +140,25 @@ impl SegmentLog {
         Ok(())
     }
 
-    /// Creates or removes the file that keeps `is_unverified` across restarts.
-    pub(crate) fn set_unverified(&mut self, is_unverified: bool) -> std::io::Result<()> {
-        match (std::mem::replace(&mut self.is_unverified, is_unverified), is_unverified) {
-            (_, true) => create_unverified_file(&*self.disk),
-            // A file that a crash restores only repeats the comparison.
-            (true, false) => self.disk.remove_file(UNVERIFIED_FILE),
-            (false, false) => Ok(()),
+    /// Requests a new incarnation, and copies `bytes`, which follow the valid entries, to the quarantine.
+    fn keep_damaged_tail(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+        let start = self.durable_position + self.writing.len() as u64;
+        // The truncated segment can look like that of a clean stop, so the request must be durable first.
+        self.disk.create_file(ROLLBACK_FILE)?;
+        self.disk.sync_directory()?;
+        // On a full file system, the space that is allocated ahead may be all that remains of the reserve.
+        let segment = self.segments.last_mut().expect("a tail is part of the last segment");
+        let length = (start - segment.name.get_start() + bytes.len() as u64).next_multiple_of(BLOCK_BYTES);
+        if length + BLOCK_BYTES < segment.file_length {
+            segment.file_length = length + BLOCK_BYTES;
+            self.disk.open_file(&segment.name.to_string())?.truncate(segment.file_length)?;
         }
+        write_with_reserve(&*self.disk, || quarantine_tail(self, start, bytes))
     }
 
     /// Ends the last segment at its last sync marker, and puts the valid entries after that into `writing`.
-    fn load_tail(&mut self, synced_position: u64) -> Result<Option<InvalidTail>, StoreError> {
+    /// Returns the later bytes if they are damaged, and can hide a synced entry.
+    fn load_tail(&mut self, synced_position: u64) -> Result<Option<Vec<u8>>, StoreError> {
         let Some(segment) = self.segments.last_mut() else { return Ok(None) };
         let SegmentName::Plain { start } = segment.name else { return Ok(None) };
         let (name, scan_start) = (segment.name.to_string(), start.max(synced_position));
@@ -192,20 +181,11 @@ impl SegmentLog {
         repaired.truncate(repaired_length);
         self.writing = Arc::new(repaired);
         let is_damaged = scan.is_damaged || bad_blocks.iter().any(|block| block.end > scan.invalid_offset);
+        // A later batch would have extended the file durably. Zeros prove nothing, because damage can cause them too.
+        let has_all_entries = bytes.len() <= scan.synced_offset + repaired_length + SYNC_MARKER_BYTES;
         let rest = &bytes[scan.end_offset..];
         let length = rest.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
-        if is_damaged {
-            // A later batch would start with a sync marker at the recorded end, and have other bytes than zeros after it.
-            let end_offset = scan.synced_offset + repaired_length;
-            let has_all_entries = scan.end_offset + length <= end_offset + SYNC_MARKER_BYTES
-                && is_recorded_end(&*self.disk, scan_start + end_offset as u64)?;
-            return Ok(Some(match has_all_entries {
-                true => InvalidTail::Torn,
-                false => InvalidTail::Damaged(rest[..length].to_vec()),
-            }));
-        }
-        Ok((scan.end_offset + length > scan.invalid_offset || repaired_length > intact_length)
-            .then_some(InvalidTail::Torn))
+        Ok((is_damaged && !has_all_entries).then(|| rest[..length].to_vec()))
     }
 
     /// After a failed fsync, Linux keeps the unwritten pages in its cache as clean ones. They read as intact, and a
@@ -233,18 +213,6 @@ impl SegmentLog {
     }
 }
 
-/// Marks the unopened store on `disk` as unverified if its format is older than `version`.
-pub fn mark_older_store_unverified(disk: &dyn Disk, version: u32) -> Result<(), StoreError> {
-    if read_identity(disk)?.version < version {
-        create_unverified_file(disk)?;
-    }
-    Ok(())
-}
-
-fn create_unverified_file(disk: &dyn Disk) -> std::io::Result<()> {
-    disk.create_file(UNVERIFIED_FILE).and_then(|_| disk.sync_directory())
-}
-
 /// Returns the segments in order, and the names of the files that compaction has replaced or abandoned.
 fn load_segments(disk: &dyn Disk) -> Result<(Vec<Segment>, Vec<String>), StoreError> {
     let mut obsolete_files = Vec::new();
@@ -261,6 +229,10 @@ fn load_segments(disk: &dyn Disk) -> Result<(Vec<Segment>, Vec<String>), StoreEr
                 return Err(StoreError::Damaged(read_cause(disk, Some(&file))));
             }
             TEMPORARY_FILE => obsolete_files.push(file.name),
+            // Format versions 3 and 4 used these to decide whether to trust the log.
+            name if name == "unverified" || name.starts_with("last-segment-") => {
+                obsolete_files.push(file.name);
+            }
             name if name.strip_suffix(PARITY_SUFFIX).is_some_and(is_removed) => {
                 obsolete_files.push(file.name);
             }

@@ -10,9 +10,9 @@ use crate::harness::*;
 use crate::quarantine::read_files;
 
 const FORMAT_1_FILES: &str = include_str!("format-1.hex");
-/// The first frame of the identity file, in versions 1 and 4.
+/// The first frame of the identity file, in versions 1 and 5.
 pub const VERSION_FRAMES: [&str; 2] =
-    ["04000000052233231b9905a9ef7668ac3b01000000", "0400000005eafa10fbb10c4e0c2f52e38a04000000"];
+    ["04000000052233231b9905a9ef7668ac3b01000000", "0400000005ec99e941cd185f8eb161837805000000"];
 
 #[test]
 fn a_real_directory_is_locked_compacted_and_reopened() {
@@ -102,8 +102,6 @@ fn the_stored_bytes_match_format_1_and_opening_them_raises_only_the_version() {
 
     let (expected, files) = (node.verify_contents(), read_files(&node.disk, ""));
     assert_eq!(hex::encode(&files["identity"][..21]), VERSION_FRAMES[1]);
-    // Version 3 adds this empty file.
-    node.disk.remove_file(files.keys().find(|name| name.starts_with("last-segment-")).unwrap()).unwrap();
     node.disk.open_file("identity").unwrap().write_at(&hex::decode(VERSION_FRAMES[0]).unwrap(), 0).unwrap();
     assert!(dump_files(&node.disk) == FORMAT_1_FILES, "the bytes differ from format-1.hex");
 

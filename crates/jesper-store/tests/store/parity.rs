@@ -138,7 +138,7 @@ fn a_rebuilt_sync_marker_after_unrepaired_blocks_costs_only_the_tail() {
         }
         let ledger = Ledger::open(Arc::new(disk), config).unwrap();
         assert_eq!(ledger.get_metadata(b"first"), Some(&[1][..]));
-        assert!(ledger.is_unverified() || ledger.incarnation() > 0);
+        assert!(byte == 0 || ledger.incarnation() > 0);
     }
 }
 
@@ -212,8 +212,8 @@ fn a_damaged_last_block_after_a_clean_stop_keeps_the_incarnation() {
             disk.crash();
             let ledger = TestNode::open(disk).unwrap().ledger;
             assert_eq!(
-                (ledger.get_metadata(b"promise"), ledger.incarnation(), ledger.is_unverified()),
-                (Some(&[2][..]), 0, true),
+                (ledger.get_metadata(b"promise"), ledger.incarnation()),
+                (Some(&[2][..]), 0),
                 "offset {offset}, is_unreadable {is_unreadable}, operation_count {operation_count}"
             );
         }
@@ -237,10 +237,41 @@ fn damage_that_hides_a_synced_batch_changes_the_incarnation() {
     node.disk.open_file(name).unwrap().read_at(&mut bytes, 0).unwrap();
     bytes[node.ledger.durable_position() as usize..].fill(0);
     for end_offset in start_offset + 2..=node.ledger.durable_position() {
-        let disk = earlier.copy_disk();
-        disk.open_file(name).unwrap().write_at(&bytes, 0).unwrap();
-        overwrite_block(&disk, name, start_offset..end_offset, 0x55);
-        assert_ne!(TestNode::open(disk).unwrap().ledger.incarnation(), 0, "end_offset {end_offset}");
+        for has_zeros_after_damage in [false, true] {
+            let disk = earlier.copy_disk();
+            disk.open_file(name).unwrap().write_at(&bytes, 0).unwrap();
+            if has_zeros_after_damage {
+                overwrite_block(&disk, name, end_offset..length, 0);
+            }
+            overwrite_block(&disk, name, start_offset..end_offset, 0x55);
+            let incarnation = TestNode::open(disk).unwrap().ledger.incarnation();
+            assert_ne!(
+                incarnation, 0,
+                "end_offset {end_offset}, has_zeros_after_damage {has_zeros_after_damage}"
+            );
+        }
+    }
+}
+
+/// Recovery truncates the segment, which must not make a second recovery take the crash for a clean stop.
+#[test]
+fn a_damaged_sync_marker_after_a_crash_changes_the_incarnation_also_if_recovery_is_interrupted() {
+    let mut original = TestNode::with_parity(1);
+    let (name, config) = ("0000000000000000.segment", StoreConfig::default());
+    original.ledger = Ledger::format(Arc::new(original.disk.clone()), config, 0).unwrap();
+    original.ledger.put_metadata(b"promise", vec![1]);
+    original.flush();
+    let end_offset = original.ledger.durable_position();
+    overwrite_block(&original.disk, name, end_offset..end_offset + 10, 0x55);
+    original.disk.open_file(name).unwrap().sync().unwrap();
+    for operation_count in 0..40 {
+        let disk = original.disk.copy_disk();
+        disk.fail_after(operation_count);
+        drop(TestNode::open(disk.clone()));
+        disk.crash();
+        let ledger = TestNode::open(disk).unwrap().ledger;
+        assert_eq!(ledger.get_metadata(b"promise"), Some(&[1][..]));
+        assert_ne!(ledger.incarnation(), 0, "operation_count {operation_count}");
     }
 }
 

@@ -147,27 +147,24 @@ fn a_missing_checkpoint_or_old_segment_is_damage() {
 }
 
 #[test]
-fn a_missing_last_segment_makes_the_store_unverified() {
+fn a_store_without_its_last_segment_keeps_the_earlier_entries() {
     let mut node = create_populated_node();
     let segment_bytes = StoreConfig::for_simulation().segment_bytes as usize;
     for byte_count in [segment_bytes, 1] {
         node.ledger.put_metadata(b"padding", vec![1; byte_count]);
         node.flush();
-        node.restart_after_power_loss();
-        assert!(!node.ledger.is_unverified());
     }
     node.ledger.put_metadata(b"last", vec![1]);
     node.flush();
     let disk = node.disk.copy_disk();
     let segment = disk.list_files().unwrap().into_iter().rfind(|file| file.name.ends_with(".segment"));
     disk.remove_file(&segment.unwrap().name).unwrap();
-    let recovered = TestNode::open(disk.copy_disk()).unwrap();
-    assert_eq!((recovered.ledger.get_metadata(b"last"), recovered.ledger.is_unverified()), (None, true));
-    assert!(!Ledger::format(Arc::new(disk), StoreConfig::for_simulation(), 9).unwrap().is_unverified());
+    let ledger = TestNode::open(disk).unwrap().ledger;
+    assert_eq!((ledger.get_metadata(b"last"), ledger.get_metadata(b"promise")), (None, Some(&[1][..])));
 }
 
 #[test]
-fn truncation_at_a_batch_boundary_makes_the_store_unverified() {
+fn a_log_that_is_truncated_at_a_batch_boundary_keeps_the_earlier_entries() {
     let mut node = create_populated_node();
     node.ledger.put_metadata(b"padding", vec![1; StoreConfig::for_simulation().segment_bytes as usize]);
     node.flush();
@@ -177,14 +174,13 @@ fn truncation_at_a_batch_boundary_makes_the_store_unverified() {
     node.ledger.put_metadata(b"last", vec![1]);
     node.flush();
     let disk = node.disk.copy_disk();
-    assert!(!TestNode::open(disk.copy_disk()).unwrap().ledger.is_unverified());
     let segment =
         disk.list_files().unwrap().into_iter().rfind(|file| file.name.ends_with(".segment")).unwrap();
     let start = u64::from_str_radix(segment.name.trim_end_matches(".segment"), 16).unwrap();
     assert!(start < boundary);
     disk.open_file(&segment.name).unwrap().truncate(boundary - start).unwrap();
-    let recovered = TestNode::open(disk).unwrap();
-    assert_eq!((recovered.ledger.get_metadata(b"last"), recovered.ledger.is_unverified()), (None, true));
+    let ledger = TestNode::open(disk).unwrap().ledger;
+    assert_eq!((ledger.get_metadata(b"last"), ledger.get_metadata(b"first")), (None, Some(&[1][..])));
 }
 
 #[test]
@@ -302,9 +298,8 @@ fn entries_recovered_after_a_failed_sync_survive_a_power_loss() {
 }
 
 #[test]
-fn entry_with_a_zeroed_sector_marks_the_store_until_the_mark_is_removed() {
+fn an_entry_with_a_zeroed_sector_counts_as_a_torn_write() {
     let mut node = create_populated_node();
-    assert!(!TestNode::open(node.disk.copy_disk()).unwrap().ledger.is_unverified());
     node.ledger.put_metadata(b"last", vec![0x5a; 2000]);
     node.disk.fail_after(1);
     node.write_batch().unwrap_err();
@@ -318,10 +313,6 @@ fn entry_with_a_zeroed_sector_marks_the_store_until_the_mark_is_removed() {
     let recovered = TestNode::open(disk).unwrap();
     assert_eq!(recovered.ledger.get_metadata(b"last"), None);
     assert_eq!(recovered.ledger.incarnation(), node.ledger.incarnation());
-    let mut restarted = TestNode::open(recovered.disk.copy_disk()).unwrap();
-    assert!(recovered.ledger.is_unverified() && restarted.ledger.is_unverified());
-    restarted.ledger.remove_unverified_mark().unwrap();
-    assert!(!TestNode::open(restarted.disk.copy_disk()).unwrap().ledger.is_unverified());
 }
 
 #[test]

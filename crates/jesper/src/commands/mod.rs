@@ -17,6 +17,7 @@ mod membership_lock;
 mod namespace;
 mod node;
 mod node_drain;
+mod node_replace_disk;
 mod node_run;
 mod pool;
 mod pool_settings;

@@ -24,6 +24,8 @@ pub struct Arguments {
 enum NodeCommand {
     /// Run a node in the foreground until SIGTERM or SIGINT
     Run(Box<super::node_run::Arguments>),
+    /// Give a stopped node whose data is lost a new store in its empty data directory
+    ReplaceDisk(super::node_replace_disk::Arguments),
     /// Create a node's directory and add the node to the lab
     Add(Box<AddArguments>),
     /// Change a node's advertised address or weight, or cancel its drain
@@ -102,6 +104,7 @@ struct NodeChanges {
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     match arguments.command {
         NodeCommand::Run(arguments) => super::node_run::run(*arguments, context),
+        NodeCommand::ReplaceDisk(arguments) => super::node_replace_disk::run(arguments, context),
         NodeCommand::Add(arguments) => block_on(add_node(*arguments, context)),
         NodeCommand::Set { node, changes } => block_on(change_node(node, changes, context)),
         NodeCommand::Drain { node, wait } => block_on(drain_node(node, wait, context)),
