@@ -65,21 +65,27 @@ struct Check {
 }
 
 impl SecretSample {
+    /// Returns `None` instead of waiting for the disk, as after an overwrite since the prefetch.
     pub fn read(
         context: &mut Context,
         shard: &ShardId,
         lab: LabId,
         headers: Vec<RecordHeader>,
     ) -> Option<Self> {
-        let nonce = context.rng.random();
-        let digest =
-            compute_digest(context, shard, nonce, lab, &Vec::from_iter(headers.iter().map(get_address)))?;
-        Some(Self { headers, nonce, digest })
+        let (nonce, records) = (context.rng.random(), Vec::from_iter(headers.iter().map(get_address)));
+        context.ledger.begin_deferral();
+        let digest = compute_digest(context, shard, nonce, lab, &records);
+        context.ledger.cancel_deferral();
+        Some(Self { headers, nonce, digest: digest? })
     }
 
     /// Returns whether the shard has retained all records. A replica need not store the others.
-    fn is_retained(&self, context: &Context, shard: &ShardId) -> bool {
-        self.headers.iter().all(|header| may_be_retained(context, shard, header))
+    /// A key outside the page cache counts as retained, because it has had no recent removal.
+    fn is_retained(&self, context: &mut Context, shard: &ShardId) -> bool {
+        self.headers.iter().all(|header| {
+            context.ledger.begin_deferral();
+            may_be_retained(context, shard, header) | context.ledger.cancel_deferral()
+        })
     }
 }
 
@@ -186,9 +192,7 @@ impl SpotChecks {
         let Some((local, peer, state)) = due else { return };
         let shard = local.shard.id;
         state.is_due = false;
-        let Some(sample) = state.sample.take().filter(|sample| sample.is_retained(context, &shard)) else {
-            return;
-        };
+        let Some(sample) = state.sample.take() else { return };
         state.checked_at = context.now;
         let value_hashes = Vec::from_iter(sample.headers.iter().map(|header| header.value_hash));
         let mut others = local.list_peers(context);
