@@ -7,9 +7,11 @@
 //! [`full_replicas`] the read votes of replicas that cannot catch up.
 //! [`late_promises`] checks the confirmation of promises and receipts, and [`overdue_writers`] when a repair stops waiting for a writer.
 //! [`leases`] checks that a forced seal outlasts the leases of retired replicas.
+//! [`lab_lists`] compares two ways to order the changes of a lab's list.
 
 pub mod forced_seals;
 pub mod full_replicas;
+pub mod lab_lists;
 pub mod late_promises;
 pub mod leases;
 pub mod old_disks;
