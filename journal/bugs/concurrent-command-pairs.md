@@ -15,3 +15,5 @@
 - **Remaining:** a change to nodes needs only two labs, so two commands that reach disjoint nodes both succeed, and one can replace the other.
 - **Tests:** `test_concurrent_command_pairs` compares 55 pairs with their sequential executions. `test_paused_root_rotation_drops_user`,
   `test_concurrent_admissions_split_membership`, and the scenario `publish_under_lost_membership_lock`.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

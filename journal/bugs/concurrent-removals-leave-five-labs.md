@@ -7,3 +7,5 @@
 - **Later:** A removal also [needs a quorum](disjoint-commands.md).
 - **Tests:** `test_concurrent_removals_leave_five_labs`.
 - **Expected to fail:** `test_forced_removals_leave_five_labs` shows that `--force` skips that quorum.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

@@ -1,4 +1,4 @@
-# A revocation misses a key that only a minority of labs holds (open)
+# A revocation misses a key that only a minority of labs holds
 
 - **Found by** models acting as testers. Releases 0.3.0 and 0.4.0 have it.
 - **Symptom:** eve is revoked. A copy issues her a key with `--offline` and publishes it to two labs. The other four confirm `user revoke eve`, and the key stays valid.
@@ -12,3 +12,5 @@
 - **Expected failures:** `test_confirmed_revocation_misses_outage_key`, `test_offline_revocation_misses_outage_key`, `test_revocation_of_readded_user_misses_outage_key`, and
   `a_key_that_reached_a_minority_decrypts_no_later_value` in `crates/jesper/tests/cli/key_rotation.rs`.
 - **Tests of the regressions:** `test_failed_revocation_replaces_later_changes`, `test_repeated_revocation_reverts_confirmed_nodes`.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

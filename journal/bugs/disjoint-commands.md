@@ -27,3 +27,5 @@ A model found these by reading, and another reproduced them on real processes.
 - **Why it stays:** neither command knows the other's change, and every node must select the same list as nodes of 0.4.0 do.
   A merge needs a version in each node entry, which changes the signed node list in all released formats.
 - **Test:** `test_disjoint_commands_replace_node_change`, an expected failure.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

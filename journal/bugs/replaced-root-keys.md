@@ -11,3 +11,5 @@ A model found these by reading, and reproduced them on real processes. No fix of
 A signature does not show when it was made. Two successors of one key are symmetric, so any rule that selects one can select the thief's. A certificate that precedes
 a rotation has the same bytes as one that follows it, so a node that refused replaced keys would also refuse valid admissions when it replays them.
 Both need other labs to countersign each rotation, with the certificates that precede it.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

@@ -7,3 +7,5 @@
   has an unpublished revocation or generation. The second publishes the existing file, as `pool publish` does.
 - **Remaining, by reading:** real changes at a minority of outdated labs still raise the version, and [can replace a confirmed list](disjoint-commands.md).
 - **Tests:** `test_retried_revocation_removes_confirmed_user`, `test_retried_publication_removes_confirmed_user`, `test_retry_from_backup_replaces_confirmed_list`, `test_retry_from_newer_backup_replaces_confirmed_list`.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

@@ -6,3 +6,5 @@
 - **Fix:** it merges them when it opens the lab directory.
 - **Cost:** `user add` refuses the name of a user whose list has lost the tie. `lab publish` makes that user valid.
 - **Tests:** `the_merge_of_a_tie_keeps_a_user_who_is_added_again` and `the_merge_of_a_tie_restores_no_revoked_name` in `crates/jesper/tests/cli/key_rotation.rs`.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

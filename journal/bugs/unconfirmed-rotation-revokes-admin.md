@@ -8,3 +8,5 @@
 - **Open:** a rotation still reaches only a minority through `lab publish`, or if the quorum fails during the command. `user add` then restores the user.
   A ring with an unnamed recipient can also be a revocation and the addition of another user, so exempting it would undo a revocation. `lab publish` must reach a minority, because it can carry a revocation.
 - **Tests:** `test_unconfirmed_rotation_revokes_admin`, `no_user_key_is_issued_without_a_quorum_of_labs`. `test_partly_published_rotation_revokes_admin` is an expected failure.
+
+Since release 0.5.0, [reserved versions](../ordered-lab-lists.md) replace these fixes, and close what this page leaves open.

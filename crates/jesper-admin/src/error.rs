@@ -39,6 +39,9 @@ pub enum AdminError {
         "the pool lists other nodes or keys for lab {0} than its lab.toml; found the pool or admit the lab from the current lab.toml"
     )]
     ListMismatch(String),
+    /// A `lab.toml` of an earlier release does not show which of its differences from the pool are changes.
+    #[error("{0}")]
+    AmbiguousLabFile(String),
     #[error("root.toml does not hold the current root key of lab {0}")]
     WrongRootKey(String),
     #[error("{} holds no pool; create one with `jesper dev up` in an empty directory", .0.display())]

@@ -45,7 +45,9 @@ impl LabDirectory {
         for node in list.nodes.iter_mut().filter(|node| revoked_keys.contains_key(&node.key)) {
             node.state = NodeState::Retired;
         }
-        let starts_generation = !self.revoked_user_names.is_empty();
+        // A second ring can have gone to keys that only a replaced list holds.
+        let starts_generation = !self.revoked_user_names.is_empty()
+            || entry.is_some_and(|entry| entry.key_rings.iter().count() > 1);
         Ok(KeyRing::build(
             list,
             revoked_keys,

@@ -19,9 +19,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jesper_types::{
-    DataKey, DataKeys, FileMode, Generation, Hash, Lab, LabId, Membership, NO_POOL, NodeList, PoolConfig,
-    PublicKey, Scope, SecretKey, SponsorCertificate, Verifier, get_parent_directory, get_updates_path,
-    read_toml, write_toml,
+    DataKey, DataKeys, FileMode, Generation, Hash, Lab, LabId, Membership, NO_POOL, NodeList,
+    OFFLINE_VERSION_STEP, PoolConfig, PublicKey, Scope, SecretKey, SponsorCertificate, Verifier,
+    compute_next_version, get_parent_directory, get_updates_path, read_toml, write_toml,
 };
 use serde::{Deserialize, Serialize};
 
@@ -226,34 +226,19 @@ impl LabDirectory {
         Ok(membership)
     }
 
-    /// Returns whether `lab.toml` has the published list or a successor, and a next version would change neither that
-    /// nor its key ring.
-    pub fn is_list_unchanged(&self) -> bool {
-        let (Some(file), Some(published)) = (&self.file, self.find_published_lab()) else { return false };
-        // Release 0.1.0 has signed retirements and root key rotations without a key ring.
-        file.format_version.is_some()
-            && file.pool != NO_POOL
-            && file.lab == self.list
-            && published.list_tied_lists().count() == 1
-            && !file.is_outdated(published)
-            && !self.needs_new_key_ring(published)
-    }
-
-    /// Returns whether the published list has replaced an outdated or lost `lab.toml`, and a next version would add
-    /// no change, revocation or generation to it.
-    pub fn is_adopted_list_unchanged(&self) -> bool {
-        let Some(published) = self.find_published_lab().filter(|_| self.adopted_list.is_some()) else {
-            return false;
-        };
-        let mut own_rings = self.file.iter().flat_map(|file| &file.key_ring);
-        published.list_tied_lists().eq([&self.list])
-            && own_rings.all(|own| published.key_rings.iter().any(|ring| ring.supersedes(own)))
-            && !self.needs_new_key_ring(published)
-    }
-
-    /// Signs the node list as its next version, with its key ring, and writes `lab.toml`.
+    /// Signs the node list without a reservation, with its key ring, and writes `lab.toml`.
     pub fn save_list(&mut self) -> Result<(), AdminError> {
-        self.list.version = self.list.version.max(self.file.as_ref().map_or(0, |file| file.lab.version)) + 1;
+        let parent = self.adopted_list.as_ref().or(self.file.as_ref().map(|file| &file.lab));
+        let is_minor = self.membership.is_none() || parent.is_some_and(|list| self.list.only_revokes(list));
+        self.save_list_as(compute_next_version(
+            self.list.version,
+            if is_minor { 1 } else { OFFLINE_VERSION_STEP },
+        ))
+    }
+
+    /// Signs the node list with `version`, and its key ring, and writes `lab.toml`.
+    pub fn save_list_as(&mut self, version: u64) -> Result<(), AdminError> {
+        self.list.version = version;
         self.write_lab_file()?;
         if self.membership.is_some() {
             self.prepare_new_directories()?;
@@ -268,6 +253,22 @@ impl LabDirectory {
         self.list.validate()?;
         self.secrets.root_keys.push(RootKey(next));
         self.save_secrets()
+    }
+
+    /// Gives the list the root keys `reserved_keys` of an interrupted rotation, followed by its own unpublished ones.
+    /// Returns false, and changes nothing, unless `root.toml` has their secrets.
+    pub fn resume_rotation(&mut self, reserved_keys: &[PublicKey]) -> bool {
+        let Some(published) = self.find_published_lab().map(Lab::get_current_list) else { return false };
+        let own_keys = self.list.list_root_keys().filter(|key| !reserved_keys.contains(key));
+        let find_secret = |key| self.list_root_keys().find(|secret| secret.public_key() == key).cloned();
+        let keys = reserved_keys.iter().copied().chain(own_keys).skip(published.rotations.len());
+        let Some(secrets) = keys.map(find_secret).collect::<Option<Vec<_>>>() else { return false };
+        if !reserved_keys.starts_with(&Vec::from_iter(published.list_root_keys())) {
+            return false;
+        }
+        self.list.rotations = published.rotations.clone();
+        secrets.windows(2).for_each(|pair| self.list.rotate_root_key(&pair[0], pair[1].public_key()));
+        true
     }
 
     /// Verifies the signatures that `certificate` has and adds this lab's.
@@ -321,12 +322,6 @@ impl LabDirectory {
         }
     }
 
-    fn needs_new_key_ring(&self, published: &Lab) -> bool {
-        published.needs_new_key_ring()
-            || self.lacks_recovered_generation()
-            || !self.revoked_user_names.is_empty()
-    }
-
     fn adopt_published_list(&mut self) {
         if let Some(published) =
             self.membership.as_ref().and_then(|membership| membership.get_lab(&self.id()))
@@ -335,7 +330,11 @@ impl LabDirectory {
             self.list = published.get_current_list().clone();
             self.issued_user_keys.extend(list_user_keys(&self.list));
             self.adopted_list = Some(self.list.clone());
-            let users = self.list.users.iter().filter(|user| !self.is_revoked_by_name(user));
+            let users = self
+                .list
+                .users
+                .iter()
+                .filter(|user| !published.is_revoked(&user.key) && !self.is_revoked_by_name(user));
             self.list.users = users.cloned().collect();
         }
     }

@@ -146,7 +146,7 @@ impl LabDirectory {
     }
 
     /// Returns whether the key ring in `lab.toml` revokes a user `name`, and no present user has that name.
-    pub fn has_revoked_user(&self, name: &str) -> bool {
+    fn has_revoked_user(&self, name: &str) -> bool {
         let rings = self.file.iter().flat_map(|file| &file.key_ring);
         let is_in_key_ring = rings.flat_map(|ring| &ring.revoked_keys).any(|(key, revoked_name)| {
             revoked_name == name && self.list.nodes.iter().all(|node| node.key != *key)

@@ -7,11 +7,11 @@ mod key_rotation;
 mod lab_directory;
 mod lab_members;
 mod node_config;
+mod old_lab_files;
 mod pending_files;
 mod pool_files;
 mod public_files;
 mod root_key_file;
-mod tied_lists;
 mod user_revocations;
 
 pub use dev::{

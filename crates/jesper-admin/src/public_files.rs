@@ -102,8 +102,12 @@ impl LabFile {
 
     /// Returns the node list and then the key ring.
     pub fn list_updates(&self) -> Vec<MembershipUpdate> {
-        let list = MembershipUpdate::NodeList(self.to_signed_list().into());
-        [list].into_iter().chain(self.key_ring.clone().map(MembershipUpdate::KeyRing)).collect()
+        let ring = self.key_ring.clone().map(MembershipUpdate::KeyRing);
+        [self.to_list_update()].into_iter().chain(ring).collect()
+    }
+
+    pub fn to_list_update(&self) -> MembershipUpdate {
+        MembershipUpdate::NodeList(self.to_signed_list().into())
     }
 
     /// Returns whether the signer of this file did not know a change in `published`, which the file would undo.
@@ -118,21 +122,11 @@ impl LabFile {
         !((*list == self.lab || is_ancestor) && published.key_rings.iter().all(has_ring))
     }
 
-    /// Returns whether this file only resembles a successor of `published`, as an old copy with unpublished changes
-    /// does if release 0.1.0 wrote it, without key rings and ancestors.
-    pub fn has_unknown_ancestry(&self, published: &Lab) -> bool {
-        let list = published.get_current_list();
-        list.version < self.get_oldest_version()
-            && list != published.get_first_list()
-            && published.key_rings.iter().next().is_none()
-            && !self.is_outdated(published)
-    }
-
     pub fn to_signed_list(&self) -> Signed<NodeList> {
         Signed { payload: self.lab.clone(), signature: self.signature.clone() }
     }
 
-    fn get_oldest_version(&self) -> u64 {
+    pub(crate) fn get_oldest_version(&self) -> u64 {
         self.ancestors.first().map_or(self.lab.version, |(version, _)| *version)
     }
 

@@ -50,6 +50,8 @@ pub enum Rule {
     CancelManifest,
     ValidateTransfer,
     VerifyInvitation,
+    HonorVersionReservation,
+    RequireUpdateReports,
     WorkShares,
     ReserveGossipRequests,
 }

@@ -1,10 +1,13 @@
 //! Requests from clients to nodes and their responses. Nothing in a response is trusted.
 
+mod membership_lock;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use self::membership_lock::*;
 use crate::{
     BarrierNonce, BarrierProof, CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange,
     MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query, RecordCounter, RecordHeader,
@@ -106,8 +109,8 @@ pub enum Request {
         range: KeyRange,
         sequence: u64,
     },
-    /// Operates on an advisory lock that serializes administrative commands. The random `token` identifies the
-    /// command. Answered by `Done` or `LockConflict`.
+    /// Serializes administrative commands. The random `token` identifies the command. Answered by `Done`,
+    /// `LockConflict` or `VersionReserved`.
     LockMembership {
         token: u64,
         action: LockAction,
@@ -124,19 +127,6 @@ pub enum Request {
         range: KeyRange,
         nonce: BarrierNonce,
     },
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum LockAction {
-    /// Locks the lab whose root key is the caller. With `is_preemptive`, it takes the lock from any other key.
-    Acquire {
-        is_preemptive: bool,
-    },
-    /// Locks the lab of an unpublished node list, or the set of labs for an unpublished certificate.
-    AcquireForUpdate(MembershipUpdate),
-    /// As [`Request::PublishMembership`], if the caller still holds its lock.
-    Publish(Vec<MembershipUpdate>),
-    Release,
 }
 
 /// What a resumption does if a replica is permanently removed, and several branches of the fork may hold saved writes.
@@ -232,8 +222,10 @@ pub enum Response {
         /// The node has run throughout the last `min_age`, so no downtime has lowered `counter`.
         is_uninterrupted: bool,
     },
-    /// The caller does not hold the membership lock.
+    /// Another command holds the membership lock, or has published a change that the caller lacks.
     LockConflict,
+    /// Another change has this reservation.
+    VersionReserved(VersionReservation),
     ReadBarrier(Box<BarrierProof>),
 }
 

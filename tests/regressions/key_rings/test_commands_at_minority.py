@@ -2,8 +2,6 @@
 
 import signal
 
-import pytest
-
 from regressions.harness.membership import copy_lab_directory, run_lab_command
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require, wait_until
@@ -66,14 +64,35 @@ def test_failed_revocation_replaces_later_changes(is_control):
 def test_repeated_revocation_reverts_confirmed_nodes(is_control):
     with Pool() as pool:
         original, copy = start_with_copy(pool, "user add eve", "user revoke eve")
-        set_running_nodes(pool, pool.nodes[4:])
+        set_running_nodes(pool, pool.nodes[2:])
         run_commands(pool, copy, "node add new --address 127.0.0.1:1 --weight 1", "node set n00 --weight 150")
-        set_running_nodes(pool, pool.nodes[:4])
         if not is_control:
+            set_running_nodes(pool, pool.nodes[:2])
+            run_without_quorum(pool, original, "user revoke eve")
+            set_running_nodes(pool, pool.nodes[:4])
             run_commands(pool, original, "user revoke eve")
         start_all_nodes(pool)
         assert_node_fields(pool, "new", state="active")
         assert_node_fields(pool, "n00", weight=150)
+
+
+def test_retirements_replace_confirmed_change(is_control):
+    """Two lists without a quorum follow the list from which a quorum has confirmed one change."""
+    for option in ([], ["--offline"]):
+        with Pool() as pool:
+            additions = [f"node add spare-{port} --address 127.0.0.1:{port} --weight 1" for port in (1, 2)]
+            original, copy = start_with_copy(pool, *additions)
+            wait_for_equal_memberships(pool)
+            # Most directory nodes of lab-00 never run, so the quorum consists of other labs.
+            set_running_nodes(pool, pool.nodes if is_control else pool.nodes[2:])
+            run_commands(pool, original, " ".join(["node set n00 --weight 150", *option]))
+            pool.run_checked("pool", "publish", original / "lab.toml", lab="lab-02")
+            set_running_nodes(pool, pool.nodes if is_control else pool.nodes[:2])
+            run_commands(pool, copy, "node retire spare-1 --force", "node retire spare-2 --force")
+            start_all_nodes(pool)
+            assert_node_fields(pool, "n00", weight=150)
+            for name in ("spare-1", "spare-2"):
+                assert_node_fields(pool, name, state="retired")
 
 
 def test_retry_from_backup_replaces_confirmed_list(is_control):
@@ -130,7 +149,6 @@ def check_outage_key(is_control, outage_commands, revoke_user):
         assert result.returncode == REVOKED_EXIT_CODE, f"expected a revoked key; got exit code {result.returncode}"
 
 
-@pytest.mark.xfail(reason="the revocation's key ring supersedes that of the two labs, whose list wins", strict=False)
 def test_offline_revocation_misses_outage_key(is_control):
     def revoke_user(pool, directory):
         run_commands(pool, directory, "user revoke eve --offline")
@@ -139,7 +157,6 @@ def test_offline_revocation_misses_outage_key(is_control):
     check_outage_key(is_control, ["user add frank --offline"], revoke_user)
 
 
-@pytest.mark.xfail(reason="the revocation's key ring supersedes that of the two labs, whose list wins", strict=False)
 def test_revocation_of_readded_user_misses_outage_key(is_control):
     revoke_user = lambda pool, directory: run_commands(pool, directory, "user add eve", "user revoke eve")
     check_outage_key(is_control, ["user add frank --offline", "user add gina --offline"], revoke_user)

@@ -4,25 +4,16 @@ With --control the rotation starts after the revocation.
 """
 
 import signal
-import subprocess
-import time
 
 from regressions.harness.membership import add_users, check_value_and_revocation, copy_lab_directory
+from regressions.harness.pause_points import start_paused_command
 from regressions.harness.pool import Pool
-from regressions.harness.support import HarnessError, MissedTriggerError, describe_result, require
+from regressions.harness.support import describe_result, require
 
 
 def start_paused_rotation(pool, directory):
-    root_path = directory / "root.toml"
-    inode = root_path.stat().st_ino
-    process = subprocess.Popen(pool.build_command("--timeout", "30s", "lab", "rotate-key", "--lab-dir", directory))
-    pool.clients.append(process)
-    deadline = time.monotonic() + 30
-    while root_path.stat().st_ino == inode:
-        if time.monotonic() > deadline:
-            raise HarnessError("lab rotate-key did not replace root.toml within 30 s")
-    process.send_signal(signal.SIGSTOP)
-    return process
+    arguments = ["--timeout", "30s", "lab", "rotate-key", "--lab-dir", directory]
+    return start_paused_command(pool, "after-root-key-save", *arguments)
 
 
 def check_concurrent_rotation(is_control):
@@ -32,8 +23,6 @@ def check_concurrent_rotation(is_control):
         first_copy, second_copy = copy_lab_directory(pool, "first-copy"), copy_lab_directory(pool, "second-copy")
         rotation = None if is_control else start_paused_rotation(pool, first_copy)
         revocation = pool.run_command("user", "revoke", "alice", "--lab-dir", second_copy)
-        if rotation and revocation.returncode == 8:
-            raise MissedTriggerError("the rotation was published before the signal")
         require(revocation.returncode == 0, describe_result(revocation))
         pool.run_checked("put", "-", "lab-00:raw/a", config=pool.root / "bob" / "client.toml", input_text="saved value")
         if rotation:

@@ -3,8 +3,6 @@
 import re
 import shutil
 
-import pytest
-
 from regressions.harness.membership import copy_lab_directory, require_lab_success, run_lab_command
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
@@ -52,7 +50,6 @@ def test_repeated_revocation_removes_other_user(is_control):
         require_exit_code(pool, "bob", 0)
 
 
-@pytest.mark.xfail(reason="a divergent key ring removes every name that it has ever revoked", strict=False)
 def test_minority_revocation_removes_readded_user(is_control):
     with Pool() as pool:
         original, copy = start_with_copy(pool, "user add alice", "user add bob", "user add eve", "user revoke bob")
@@ -103,7 +100,6 @@ def test_version_2_generation_with_two_keys(is_control):
         require_exit_code(pool, "eve", REVOKED_EXIT_CODE)
 
 
-@pytest.mark.xfail(reason="a lab.toml of version 2 does not show which key a generation revokes", strict=False)
 def test_version_2_retirement_removes_user(is_control):
     with Pool() as pool:
         add_node = "node add spare --address 127.0.0.1:1 --weight 1"
@@ -113,11 +109,15 @@ def test_version_2_retirement_removes_user(is_control):
         convert_to_version_2(copy)
         run_commands(pool, original, "user add bob", "node retire spare --force")
         shutil.copy(original / "pool.updates", copy)
+        # The same files result if the copy has revoked bob, and the original has rotated his key.
+        if not is_control:
+            result = run_lab_command(pool, copy, "lab", "publish")
+            assert result.returncode == 1 and "covers these users: bob;" in result.stderr, describe_result(result)
+            (copy / "lab.toml").unlink()
         run_commands(pool, copy, "lab publish")
         require_exit_code(pool, "bob", 0)
 
 
-@pytest.mark.xfail(reason="no key ring revokes a key that the responding labs do not list", strict=False)
 def test_confirmed_revocation_misses_outage_key(is_control):
     with Pool() as pool:
         original, copy = start_with_copy(pool, "user add eve", "user revoke eve")

@@ -1,4 +1,4 @@
-"""An offline `user rotate` reaches two labs. While those are down, another copy of the lab directory revokes the user.
+"""An offline `user rotate` is published to two labs. While those are down, another copy revokes the user.
 
 With --control no node stops.
 """
@@ -18,9 +18,9 @@ def test_partitioned_rotation_undoes_revocation(is_control):
         list_labs = lambda name: pool.run_command("pool", "labs", config=rotating_copy / f"users/{name}/client.toml")
 
         pool.stop_nodes(majority)
-        # The second rotation gives this copy the higher version.
-        for name in ("alice", "bob"):
-            require_lab_success(pool, rotating_copy, "user", "rotate", name, "--offline")
+        # The second change gives this copy more versions.
+        for arguments in (["rotate", "alice"], ["add", "carol"]):
+            require_lab_success(pool, rotating_copy, "user", *arguments, "--offline")
         print(describe_result(run_lab_command(pool, rotating_copy, "lab", "publish")))
         pool.stop_nodes(minority)
         pool.start_nodes(majority)

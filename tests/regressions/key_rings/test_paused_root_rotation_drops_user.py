@@ -7,7 +7,7 @@ import signal
 
 from regressions.harness.membership import copy_lab_directory, require_lab_success, run_lab_command
 from regressions.harness.pool import Pool
-from regressions.harness.support import MissedTriggerError, describe_result, require, wait_until
+from regressions.harness.support import describe_result, require, wait_until
 from regressions.key_rings.test_concurrent_root_rotation_drops_generation import start_paused_rotation
 
 
@@ -17,8 +17,6 @@ def test_paused_root_rotation_drops_user(is_control):
         first_copy, second_copy = copy_lab_directory(pool, "first"), copy_lab_directory(pool, "second")
         rotation = None if is_control else start_paused_rotation(pool, first_copy)
         addition = run_lab_command(pool, second_copy, "user", "add", "alice")
-        if rotation and addition.returncode == 8:
-            raise MissedTriggerError("the rotation was published before the signal")
         require(addition.returncode == 0, describe_result(addition))
         if rotation:
             rotation.send_signal(signal.SIGCONT)

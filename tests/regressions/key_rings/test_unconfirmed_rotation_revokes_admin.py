@@ -3,14 +3,14 @@
 The confirmed key must stay valid once all nodes run. --control omits the failed rotation.
 """
 
-import pytest
-
 from regressions.harness.membership import copy_lab_directory, require_lab_success, run_lab_command
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
 
+PARTIAL_PUBLICATION = [["user", "rotate", "admin", "--offline"], ["lab", "publish"]]
 
-def check_confirmed_key(failed_commands):
+
+def check_confirmed_key(failed_commands, added_names=("bob", "carol")):
     with Pool() as pool:
         pool.start_all()
         require_lab_success(pool, pool.get_lab_directory(), "user", "add", "alice")
@@ -24,8 +24,7 @@ def check_confirmed_key(failed_commands):
         pool.wait_until_listening(majority)
         rotate_admin = lambda: run_lab_command(pool, confirmed_copy, "user", "rotate", "admin").returncode == 0
         require_within(rotate_admin, 60, "the rotation")
-        # The additions give this copy the higher version. Nodes would keep both lists of a tie.
-        for name in ("bob", "carol"):
+        for name in added_names:
             require_lab_success(pool, confirmed_copy, "user", "add", name)
         pool.start_nodes(minority)
         pool.wait_until_listening(minority)
@@ -41,6 +40,10 @@ def test_unconfirmed_rotation_revokes_admin(is_control):
     check_confirmed_key([] if is_control else [["user", "rotate", "admin"]])
 
 
-@pytest.mark.xfail(reason="`lab publish` sends a signed list to a minority, because it can revoke a key", strict=False)
 def test_partly_published_rotation_revokes_admin(is_control):
-    check_confirmed_key([] if is_control else [["user", "rotate", "admin", "--offline"], ["lab", "publish"]])
+    check_confirmed_key([] if is_control else PARTIAL_PUBLICATION)
+
+
+def test_partly_published_rotation_ties_with_confirmed_one(is_control):
+    """With one addition, both copies have signed equally many lists."""
+    check_confirmed_key([] if is_control else PARTIAL_PUBLICATION, ["bob"])

@@ -1,4 +1,4 @@
-"""Two copies of a lab directory run `node add n1` during opposite outages, which the membership lock cannot serialize.
+"""Two copies of a lab directory run `node add n1`, and half of the nodes hold each list, as releases before 0.5.0 allowed.
 The lab must still be able to rotate its root key, and must not be told to retire its working node.
 
 `--control` gives the two nodes different names.
@@ -7,8 +7,6 @@ The lab must still be able to rotate its root key, and must not be told to retir
 import json
 import re
 import shutil
-import signal
-import socket
 import time
 
 from regressions.harness.founded_pool import FoundedPool
@@ -22,22 +20,16 @@ def check_scenario(is_control):
         directories, names = ["lab0", "copy"], ["n1", "n2" if is_control else "n1"]
         addresses = [pool.allocate_address() for _ in directories]
 
-        def is_listening(node):
-            host, port = pool.addresses[node].split(":")
-            with socket.socket() as connection:
-                return connection.connect_ex((host, int(port))) == 0
-
         def list_nodes():
             rows = map(json.loads, pool.run_client("lab1", "--json", "node", "list").stdout.splitlines())
             return [(row["node"], row["state"], row["address"]) for row in rows if row["lab"] == "lab0"]
 
         halves = [list(pool.processes)[:3], list(pool.processes)[3:]]
         pool.stop_nodes(halves[0] + halves[1])
-        for directory, name, address, running_nodes in zip(directories, names, addresses, halves, strict=True):
-            pool.start_nodes(running_nodes)
-            require_within(lambda: all(map(is_listening, pool.processes)), 60, "the start of the nodes")
-            pool.run_admin(directory, "--timeout=30s", "node", "add", name, "--address", address)
-            pool.stop_nodes(running_nodes, signal.SIGTERM)
+        for directory, name, address, holders in zip(directories, names, addresses, halves, strict=True):
+            pool.run_admin(directory, "node", "add", name, "--address", address, "--offline")
+            for node in holders:
+                shutil.copy(pool.root / directory / "nodes" / name / "pool.updates", pool.get_node_directory(node))
         pool.start_nodes(halves[0] + halves[1])
         paths = [pool.get_node_directory(node) / "pool.updates" for node in pool.processes]
         require_within(lambda: len({path.read_bytes() for path in paths}) == 1, 60, "equal memberships")

@@ -2,6 +2,7 @@
 //!
 //! A replaced root key can still sign node lists, key rings and another rotation, and nothing in them shows that
 //! it is replaced. A client therefore accepts them only under the root key that nodes of several labs report.
+//! It can also sign a certificate, so several labs must report each of those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -73,18 +74,25 @@ impl MembershipResponses {
         let mut confirmed = Vec::new();
         for (sender, response) in &self.0 {
             for update in &response.updates {
-                let is_current =
-                    get_root_signer(update).is_none_or(|(lab, key)| root_keys[&lab] == Some(key));
-                let hash = (!is_current).then(|| hash_object("jesper.update", update));
+                let hash = match update {
+                    MembershipUpdate::Certificate(certificate) => {
+                        Some(hash_object("jesper.update", &certificate.decision))
+                    }
+                    _ => get_root_signer(update)
+                        .filter(|(lab, key)| root_keys[lab] != Some(*key))
+                        .map(|_| hash_object("jesper.update", update)),
+                };
                 senders.entry(hash).or_default().insert(sender);
                 confirmed.push((hash, update));
             }
         }
-        confirmed.retain(|(hash, _)| hash.is_none() || self.is_majority(senders[hash].len(), required_count));
-        (
-            confirmed.into_iter().map(|(_, update)| update.clone()).collect(),
-            root_keys.values().all(Option::is_some),
-        )
+        let mut is_complete = root_keys.values().all(Option::is_some);
+        confirmed.retain(|(hash, update)| {
+            let is_confirmed = hash.is_none() || self.is_majority(senders[hash].len(), required_count);
+            is_complete &= is_confirmed || !matches!(update, MembershipUpdate::Certificate(_));
+            is_confirmed
+        });
+        (confirmed.into_iter().map(|(_, update)| update.clone()).collect(), is_complete)
     }
 
     pub fn find_confirmed_root_key(

@@ -53,7 +53,7 @@ pub use environment::{Environment, LinkError};
 pub use manual::{ManualEnvironment, PendingOperation};
 pub use network::{NetEnvironment, select_request_lane};
 pub use page::ProvedPage;
-pub use publisher::{LabSurvey, Publisher, compute_lab_quorum};
+pub use publisher::*;
 pub use read::{Consistency, ReadOptions};
 pub use window::Permit;
 pub use write::{SaveProof, SavedWrite, WriteOptions};

@@ -1,15 +1,17 @@
 //! Publishes membership updates, and asks every directory node which node lists and key rings of a lab it holds.
 
 mod lock;
+mod reservation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{Either, join_all, select, select_ok};
 use futures::{StreamExt, stream::FuturesUnordered};
-use jesper_types::wire::{Refusal, Request, Response};
+use jesper_types::wire::{LockAction, Refusal, Request, Response};
 use jesper_types::{Generation, KeyRing, Lab, LabId, Membership, MembershipUpdate, NodeId, NodeList, Signed};
 
+pub use self::reservation::ReservationOutcome;
 use super::control::STRAGGLER_TIMEOUT_US;
 use super::membership::{MIN_CONFIRMING_LAB_COUNT, MembershipResponses, is_truncated};
 use super::{Environment, RecordClient};
@@ -28,6 +30,8 @@ type NodeResult = (NodeId, Result<Response, Answer>);
 pub struct Publisher {
     clients: Vec<RecordClient>,
     unpublished_address_client: Option<RecordClient>,
+    /// Its labs form the quorums.
+    voters: Arc<Membership>,
     lab: LabId,
     lock: Option<lock::LockGrants>,
 }
@@ -40,16 +44,22 @@ pub struct LabSurvey {
     responses: BTreeMap<NodeId, Vec<MembershipUpdate>>,
 }
 
-/// Returns the smallest number of labs of which any two sets share two labs, and so an honest one.
-pub fn compute_lab_quorum(membership: &Membership) -> usize {
-    (membership.list_labs().filter(|lab| lab.list_nodes().next().is_some()).count() + 3) / 2
-}
-
 impl Publisher {
     /// A node gets the request from the first of `clients` that it accepts, because a root key rotation reaches the
     /// nodes at different times. `clients` must not be empty, and their membership selects the nodes.
     pub fn new(clients: Vec<RecordClient>, lab: LabId) -> Self {
-        Self { clients, unpublished_address_client: None, lab, lock: None }
+        Self {
+            voters: clients[0].get_membership(),
+            clients,
+            unpublished_address_client: None,
+            lab,
+            lock: None,
+        }
+    }
+
+    /// Counts quorums among the labs and nodes of `membership`, instead of those that the clients know.
+    pub fn with_voters(self, membership: &Membership) -> Self {
+        Self { voters: Arc::new(membership.clone()), ..self }
     }
 
     /// Also calls each node at its address in the membership of `client`. A node can move before or after a publication.
@@ -57,15 +67,10 @@ impl Publisher {
         Self { unpublished_address_client: Some(client), ..self }
     }
 
-    /// Returns the number of labs that accept `updates`, or fails if it is below two. A node also accepts an update that
-    /// a newer one has replaced. It also fails if this publisher has acquired a lock and lost it.
+    /// Publishes `updates` without a reservation. Returns the number of labs that accept them, or fails if it is below
+    /// two. A node also accepts an update that a newer one has replaced.
     pub async fn publish_updates(&self, updates: Vec<MembershipUpdate>) -> Result<usize> {
-        let (mut results, mut other_nodes) = (self.publish_under_lock(&updates).await?, self.list_nodes());
-        for (node, _) in &results {
-            other_nodes.remove(node);
-        }
-        let request = Request::PublishMembership(updates);
-        results.extend(join_all(other_nodes.into_iter().map(|node| self.call_node(node, &request))).await);
+        let results = self.call_all_nodes(&Request::PublishMembership(updates)).await;
         let lab_count = count_labs(results.iter().filter(|(_, result)| result.is_ok()).map(|(node, _)| node));
         if lab_count >= MIN_CONFIRMING_LAB_COUNT {
             return Ok(lab_count);
@@ -80,7 +85,7 @@ impl Publisher {
         let (client, mut membership) = (&self.clients[0], known.without_lab_changes(&[self.lab]));
         let request = Request::Membership(membership.compute_lab_digest(&self.lab));
         let (mut responses, mut answers) = (BTreeMap::new(), Vec::new());
-        for (node, result) in self.call_quorum(&request, compute_lab_quorum(known), awaits_own_nodes).await {
+        for (node, result) in self.call_quorum(&request, awaits_own_nodes).await {
             match result {
                 Ok(Response::Membership(updates)) if !is_truncated(&updates) => {
                     responses.insert(node, updates);
@@ -122,12 +127,16 @@ impl Publisher {
         directory_nodes.chain(membership.list_lab_nodes(&self.lab)).collect()
     }
 
-    /// Calls all nodes. Once `quorum` labs have responded, it waits as [`Self::survey_lab`] describes.
-    async fn call_quorum(&self, request: &Request, quorum: usize, awaits_own_nodes: bool) -> Vec<NodeResult> {
+    async fn call_all_nodes(&self, request: &Request) -> Vec<NodeResult> {
+        join_all(self.list_nodes().into_iter().map(|node| self.call_node(node, request))).await
+    }
+
+    /// Calls all nodes. Once a quorum of labs has responded, it waits as [`Self::survey_lab`] describes.
+    async fn call_quorum(&self, request: &Request, awaits_own_nodes: bool) -> Vec<NodeResult> {
         let (client, mut pending_nodes) = (&self.clients[0], self.list_nodes());
         let mut calls =
             FuturesUnordered::from_iter(pending_nodes.iter().map(|&node| self.call_node(node, request)));
-        let (mut results, mut responding_labs) = (Vec::new(), BTreeSet::new());
+        let (mut results, mut responding_nodes) = (Vec::new(), BTreeSet::new());
         let mut wake_at = client.compute_deadline().saturating_add(STRAGGLER_TIMEOUT_US);
         while let Either::Left((Some((node, result)), _)) =
             select(calls.next(), client.environment().sleep_until(wake_at)).await
@@ -139,11 +148,15 @@ impl Publisher {
                 Err(Answer::Refused(Refusal::Invalid(_))) => {
                     matches!(request, Request::LockMembership { .. })
                 }
+                // The remaining nodes can still grant the reservation.
+                Ok(Response::LockConflict | Response::VersionReserved(_)) => {
+                    !matches!(request, Request::LockMembership { action: LockAction::Reserve { .. }, .. })
+                }
                 result => result.is_ok(),
             };
-            responding_labs.extend(has_responded.then_some(node.lab));
+            responding_nodes.extend(has_responded.then_some(node));
             results.push((node, result));
-            if responding_labs.len() >= quorum
+            if count_voting_labs(&self.voters, &responding_nodes) >= self.voters.compute_lab_quorum()
                 && !(awaits_own_nodes && pending_nodes.iter().any(|node| node.lab == self.lab))
             {
                 wake_at = wake_at.min(client.environment().get_time() + STRAGGLER_TIMEOUT_US);
@@ -197,7 +210,7 @@ impl LabSurvey {
     }
 
     pub fn count_responding_labs(&self) -> usize {
-        count_labs(self.responses.keys())
+        count_voting_labs(&self.membership, &self.responses.keys().copied().collect())
     }
 
     /// Returns the nodes of the lab that are not retired and have not responded.
@@ -208,20 +221,11 @@ impl LabSurvey {
             .filter(|node| !self.responses.contains_key(node))
     }
 
-    /// Returns the number of labs that hold `list` and `ring`, or later ones.
-    pub fn count_holding_labs(&self, list: &NodeList, ring: Option<&KeyRing>) -> usize {
-        let first_list = self.get_lab().map(Lab::get_first_list);
-        let holders = self.responses.iter().filter(|(_, updates)| {
-            let lists = updates.iter().filter_map(|update| match update {
-                MembershipUpdate::NodeList(list) => Some(&list.payload),
-                _ => None,
-            });
-            lists
-                .chain(first_list)
-                .any(|held| held.get_precedence() >= list.get_precedence() && held.continues_root_keys(list))
-                && ring.is_none_or(|ring| list_rings(updates, self.lab).any(|held| held.supersedes(ring)))
-        });
-        count_labs(holders.map(|(node, _)| node))
+    /// Returns the number of labs that hold the root key of `list`.
+    pub fn count_rotated_labs(&self, list: &NodeList) -> usize {
+        let has_root_key = |update: &MembershipUpdate| matches!(update, MembershipUpdate::NodeList(held) if held.continues_root_keys(list));
+        let holders = self.responses.iter().filter(|(_, updates)| updates.iter().any(has_root_key));
+        count_voting_labs(&self.membership, &holders.map(|(node, _)| *node).collect())
     }
 
     /// Returns the generations under which a node of the lab can have saved values, although the confirmed key rings
@@ -257,6 +261,17 @@ fn list_rings(updates: &[MembershipUpdate], lab: LabId) -> impl Iterator<Item = 
         MembershipUpdate::KeyRing(ring) if ring.lab == lab => Some(ring),
         _ => None,
     })
+}
+
+/// Counts the labs of which `nodes` include most directory nodes, or half of them with the first. No partition gives a
+/// lab to both sides.
+fn count_voting_labs(membership: &Membership, nodes: &BTreeSet<NodeId>) -> usize {
+    let is_voting = |lab: &&Lab| {
+        let votes = Vec::from_iter(lab.list_directory_nodes().map(|node| nodes.contains(&node)));
+        2 * votes.iter().filter(|&&vote| vote).count() + usize::from(votes.first() == Some(&true))
+            > votes.len()
+    };
+    membership.list_labs().filter(is_voting).count()
 }
 
 fn count_labs<'a>(nodes: impl Iterator<Item = &'a NodeId>) -> usize {

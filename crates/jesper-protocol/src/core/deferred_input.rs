@@ -33,6 +33,8 @@ pub(super) struct DeferredInput {
     /// No queue is empty.
     queues: BTreeMap<Account, MessageQueue>,
     publications: Vec<Publication>,
+    /// Each reply with its token, after the ledger position that must be durable first.
+    replies: VecDeque<(u64, u64, Response)>,
 }
 
 #[derive(Default)]
@@ -105,8 +107,19 @@ impl Core {
         Ok(())
     }
 
+    /// Answers `token` once everything that the ledger holds now is durable.
+    pub(super) fn reply_when_durable(&mut self, token: u64, response: Response) {
+        self.deferred_input.replies.push_back((self.context.ledger.appended_position(), token, response));
+    }
+
     /// Call it before any new message is scheduled.
     pub(super) fn process_deferred_input(&mut self) {
+        let durable_position = self.context.ledger.durable_position();
+        while let Some((_, token, response)) =
+            self.deferred_input.replies.pop_front_if(|(position, ..)| *position <= durable_position)
+        {
+            self.context.send_reply(token, response);
+        }
         for (account, mut queue) in std::mem::take(&mut self.deferred_input.queues) {
             while self.context.has_work_share(account)
                 && queue.has_ready_message()

@@ -1,7 +1,9 @@
 //! The locks that serialize administrative commands: one for each lab's node list, and one for the set of labs.
 //!
-//! They are advisory and only in memory: gossip and `PublishMembership` ignore them. An expired lock stays with its
-//! holder until another caller takes it, so the lease duration cannot fail a command that runs alone.
+//! They are advisory and only in memory: they let a command wait instead of failing. Safety rests on
+//! [`reservations`].
+
+mod reservations;
 
 use std::collections::BTreeMap;
 
@@ -13,7 +15,7 @@ use super::{Core, deferred_input::estimate_verification_us};
 #[derive(Default)]
 pub(super) struct MembershipLocks(BTreeMap<LockScope, (LockHolder, Timestamp)>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize)]
 enum LockScope {
     Pool,
     Lab(LabId),
@@ -29,7 +31,7 @@ struct LockHolder {
 }
 
 impl Core {
-    /// Returns `None` if a scheduled publication answers `request_token`.
+    /// Returns `None` if `request_token` is answered once the ledger is durable.
     pub(super) fn handle_lock_request(
         &mut self,
         request_token: u64,
@@ -55,10 +57,16 @@ impl Core {
                 let scope = find_lock_scope(&context.membership, &update, &context.verifier)?;
                 locks.acquire_lock(scope, holder, context.now, false)
             }
-            LockAction::Publish(updates) if locks.has_holder(holder) => {
-                return self.schedule_publication(request_token, holder.lab, updates).map(|()| None);
+            LockAction::Reserve { base_version, claim } => {
+                let response = self.reserve_version(principal, base_version, claim)?;
+                self.reply_when_durable(request_token, response);
+                return Ok(None);
             }
-            LockAction::Publish(_) => false,
+            LockAction::Publish(updates) => {
+                let response = self.publish_reserved_updates(updates)?;
+                self.reply_when_durable(request_token, response);
+                return Ok(None);
+            }
             LockAction::Release => {
                 locks.release_locks(holder);
                 true
@@ -85,10 +93,6 @@ impl MembershipLocks {
             self.0.insert(scope, (holder, now));
         }
         is_available
-    }
-
-    fn has_holder(&self, holder: LockHolder) -> bool {
-        self.0.values().any(|(current, _)| *current == holder)
     }
 
     fn release_locks(&mut self, holder: LockHolder) {
@@ -133,7 +137,7 @@ mod tests {
         locks.release_locks(LockHolder { key: Some(PublicKey::default()), ..ROOT });
         assert!(!locks.acquire_lock(SCOPE, second, MEMBERSHIP_LEASE_US - 1, true));
         assert!(locks.acquire_lock(SCOPE, second, MEMBERSHIP_LEASE_US, false));
-        assert!(!locks.has_holder(ROOT));
+        assert!(!locks.acquire_lock(SCOPE, ROOT, MEMBERSHIP_LEASE_US, false));
         locks.release_locks(second);
         assert!(locks.acquire_lock(SCOPE, ROOT, MEMBERSHIP_LEASE_US, false));
     }

@@ -1,14 +1,19 @@
 //! Applies, persists and forwards membership updates.
+//!
+//! A peer can have been misled by a replaced root key while it was down. An update that such a key can have signed is
+//! therefore applied only once several labs report it, or if it is published here and passes this node's own checks.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{
-    Evidence, Incarnation, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest, MembershipError,
+    Evidence, Hash, Incarnation, LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest, MembershipError,
     MembershipUpdate, NodeId, decode, encode,
 };
 
 use super::message::{compute_checksum, count_fitting_items, send_batches, send_message};
-use super::overlay::{Group, is_directory_node};
+use super::overlay::{Group, is_directory_node, select_foreign_node};
 use super::{Gossip, GossipMessage, RequestKind};
 use crate::context::Context;
 
@@ -16,17 +21,58 @@ use crate::context::Context;
 /// often, so each node's has its own entry, whose key extends this one and therefore sorts after it.
 const METADATA_KEY: &[u8] = b"gossip/membership";
 
+/// Bounds the requests for one update in a large pool.
+const MAX_REPORTING_LABS: usize = 5;
+const MAX_REPORTS_PER_LAB: usize = 1024;
+
+/// The labs that hold updates which this node has not applied.
+#[derive(Default)]
+pub(super) struct UpdateReports {
+    update_ids: BTreeMap<LabId, BTreeSet<Hash>>,
+    /// They know of a new root key of this node's lab, and so possibly of new data keys.
+    pub own_rotation_holders: BTreeSet<LabId>,
+}
+
+impl UpdateReports {
+    /// Returns the number of labs that have reported `update_id`.
+    fn add_report(&mut self, lab: LabId, update_id: Hash) -> usize {
+        let ids = self.update_ids.entry(lab).or_default();
+        if ids.len() >= MAX_REPORTS_PER_LAB {
+            ids.clear();
+        }
+        ids.insert(update_id);
+        self.update_ids.values().filter(|ids| ids.contains(&update_id)).count()
+    }
+}
+
 impl Gossip {
-    /// Applies the valid ones among `updates`, and returns the first error. The next tick forwards them.
+    /// Applies the valid ones among a client's `updates`, and returns the first error. The next tick forwards them.
     pub(crate) fn publish_membership(
         &mut self,
         context: &mut Context,
         updates: Vec<MembershipUpdate>,
     ) -> Result<(), MembershipError> {
+        self.apply_membership_updates(context, None, updates)
+    }
+
+    /// As [`Self::publish_membership`], but the updates can also come from the node `sender`, which has applied them.
+    pub(super) fn apply_membership_updates(
+        &mut self,
+        context: &mut Context,
+        sender: Option<NodeId>,
+        updates: Vec<MembershipUpdate>,
+    ) -> Result<(), MembershipError> {
         let mut membership = (*context.membership).clone();
         let (mut result, mut has_changed_nodes) = (Ok(()), false);
         for update in updates {
-            match (membership.apply_update(&update, &context.verifier), &update) {
+            let check = match sender {
+                None => membership.check_new_update(&update, &context.verifier),
+                Some(sender) => match membership.identify_undated_update(&update, &context.verifier) {
+                    Some(id) if !self.confirm_update(context, sender.lab, id, &update) => continue,
+                    _ => Ok(()),
+                },
+            };
+            match (check.and_then(|()| membership.apply_update(&update, &context.verifier)), &update) {
                 (Ok(false), _) => {}
                 (Ok(true), MembershipUpdate::Incarnation(notice)) => {
                     let key = [METADATA_KEY, &encode(&notice.member.node)].concat();
@@ -45,6 +91,12 @@ impl Gossip {
             }
         }
         if has_changed_nodes {
+            let count_rotations = |membership: &jesper_types::Membership| {
+                membership.get_lab(&context.me.node.lab).map(|lab| lab.get_current_list().rotations.len())
+            };
+            if count_rotations(&membership) != count_rotations(&context.membership) {
+                self.update_reports.own_rotation_holders.clear();
+            }
             let mut all_updates = membership.list_missing_updates(&MembershipDigest::default());
             all_updates.retain(|update| !matches!(update, MembershipUpdate::Incarnation(_)));
             context.ledger.put_metadata(METADATA_KEY, encode(&all_updates));
@@ -115,6 +167,32 @@ impl Gossip {
             recipients.extend(self.overlay.list_neighbours(&[Group::Pool], context.now));
         }
         send_batches(context, recipients, &updates, GossipMessage::Membership);
+    }
+
+    /// Records that `lab` holds `update`. Returns whether enough labs do, and asks further ones if not.
+    fn confirm_update(
+        &mut self,
+        context: &mut Context,
+        lab: LabId,
+        id: Hash,
+        update: &MembershipUpdate,
+    ) -> bool {
+        let required_count = MAX_REPORTING_LABS.min(context.membership.compute_lab_quorum() - 1);
+        if self.update_reports.add_report(lab, id) >= required_count
+            || !is_enforced(Rule::RequireUpdateReports)
+        {
+            return true;
+        }
+        if matches!(update, MembershipUpdate::NodeList(list) if list.compute_lab_id() == context.me.node.lab)
+        {
+            self.update_reports.own_rotation_holders.insert(lab);
+        }
+        for index in self.round * MAX_REPORTING_LABS..(self.round + 1) * MAX_REPORTING_LABS {
+            if let Some(node) = select_foreign_node(&context.membership, &context.me.node, index) {
+                self.request_membership(context, node);
+            }
+        }
+        false
     }
 
     fn rebuild_overlay(&mut self, context: &Context) {

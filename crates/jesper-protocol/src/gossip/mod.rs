@@ -26,7 +26,7 @@ use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{Evidence, Hash, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
-use self::membership::ForwardedMembership;
+use self::membership::{ForwardedMembership, UpdateReports};
 use self::message::{send_batches, send_message};
 use self::overlay::{Group, Overlay};
 use self::sizes::SizeTable;
@@ -52,6 +52,7 @@ pub(crate) struct Gossip {
     sent_requests: BTreeSet<(NodeId, RequestKind)>,
     answer_counts: BTreeMap<LabId, usize>,
     forwarded: ForwardedMembership,
+    update_reports: UpdateReports,
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
     penalties: penalties::Penalties,
@@ -97,7 +98,7 @@ impl Gossip {
         match message {
             Summary { checksums, sent_at, is_reply } => {
                 context.add_clock_sample(from, sent_at);
-                if is_reply {
+                if is_reply && !self.update_reports.own_rotation_holders.contains(&from.lab) {
                     context.membership_check.record_response(from);
                 }
                 self.handle_summary(context, from, checksums, is_reply)
@@ -107,7 +108,7 @@ impl Gossip {
                 send_batches(context, [from], &updates, Membership);
             }
             Membership(updates) => {
-                if self.publish_membership(context, updates).is_err() {
+                if self.apply_membership_updates(context, Some(from), updates).is_err() {
                     self.request_membership(context, from);
                 }
             }

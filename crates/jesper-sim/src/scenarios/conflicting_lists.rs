@@ -92,6 +92,7 @@ fn publish_conflicting_lists(
     edit_lists(&mut lists);
     let updates = Vec::from_iter(lists.into_iter().zip(2..).map(|(mut list, seed)| {
         let root_key = SecretKey::from_seed([seed; 32]);
+        list.version += 1;
         list.rotate_root_key(&lab.root_key, root_key.public_key());
         MembershipUpdate::NodeList(root_key.sign(simulation.verifier.pool(), list).into())
     }));

@@ -1,10 +1,7 @@
-//! Scenarios in which the owner's writer misses the publication of a revocation, or another command would undo it.
+//! Scenarios in which the owner's writer misses the publication of a revocation.
 
 use jesper_protocol::PeerMessage;
-use jesper_types::{
-    wire::{LockAction, MEMBERSHIP_LEASE_US, Request},
-    *,
-};
+use jesper_types::{wire::Request, *};
 
 use super::Roles;
 use crate::{
@@ -16,11 +13,8 @@ use crate::{
     workload::create_key,
 };
 
-pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
-    restart_owner_after_revocation,
-    isolate_owner_during_revocation,
-    publish_under_lost_membership_lock,
-];
+pub(super) const SCENARIOS: &[super::Scenario] =
+    list_scenarios![restart_owner_after_revocation, isolate_owner_during_revocation,];
 
 const OUTAGE_DURATION: u64 = 5 * SECOND;
 
@@ -30,45 +24,6 @@ pub fn restart_owner_after_revocation(simulation: &mut Simulation, roles: Roles)
 
 pub fn isolate_owner_during_revocation(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     miss_revocation(simulation, roles, false)
-}
-
-/// A command pauses for longer than its lock's lease, and then publishes a list that still has the revoked user.
-pub fn publish_under_lost_membership_lock(simulation: &mut Simulation, roles: Roles) -> CheckResult {
-    let (pool, mut lab_copy) = (*simulation.verifier.pool(), simulation.pool.labs[0].clone());
-    let outdated = lab_copy.clone().update_list(&pool, |list| list.version += 1);
-    let revocation = lab_copy.update_list(&pool, |list| list.users.clear());
-    let broadcast_action = |simulation: &mut Simulation, token, action: LockAction| {
-        for index in 0..simulation.nodes.len() {
-            simulation.submit_request(index, Request::LockMembership { token, action: action.clone() });
-        }
-        simulation.run_for(SECOND)
-    };
-    let check_user = |simulation: &Simulation, is_revoked: bool| {
-        for (index, core) in simulation.list_cores() {
-            let result = core.membership().authenticate(lab_copy.id, lab_copy.user_key.public_key());
-            ensure!(
-                result.is_err() == is_revoked,
-                Convergence,
-                "Node({index}) gives {result:?}, and is_revoked is {is_revoked}"
-            );
-        }
-        Ok(())
-    };
-    broadcast_action(simulation, 1, LockAction::AcquireForUpdate(outdated.clone()))?;
-    for has_lease_expired in [false, true] {
-        broadcast_action(simulation, 2, LockAction::AcquireForUpdate(revocation.clone()))?;
-        broadcast_action(simulation, 2, LockAction::Publish(vec![revocation.clone()]))?;
-        broadcast_action(simulation, 2, LockAction::Release)?;
-        check_user(simulation, has_lease_expired)?;
-        simulation.run_for(MEMBERSHIP_LEASE_US)?;
-    }
-    simulation.inject_fault(Fault::Crash, roles.replicas[0], SECOND)?;
-    simulation.run_for(OUTAGE_DURATION)?;
-    broadcast_action(simulation, 1, LockAction::Publish(vec![outdated.clone()]))?;
-    check_user(simulation, true)?;
-    // The final checks of the run need the user.
-    simulation.submit_request(roles.replicas[1], Request::PublishMembership(vec![outdated]));
-    simulation.run_for(OUTAGE_DURATION)
 }
 
 fn miss_revocation(simulation: &mut Simulation, roles: Roles, is_restarted: bool) -> CheckResult {

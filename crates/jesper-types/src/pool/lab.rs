@@ -3,7 +3,7 @@
 //! The list with the highest precedence decides users, addresses, weights and draining. The sets of known
 //! and of retired nodes only grow: an older list is kept as long as it is the only proof of one of their
 //! elements, so a lab can neither disown a signer nor reactivate a retired node. No list reinstates a user whose
-//! key a key ring has revoked. A list that has lost a tie of versions is also kept, so that a command can merge it.
+//! key a key ring has revoked. A list that has lost a tie of versions is also kept, because it names the users of its ring.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -66,7 +66,7 @@ impl Lab {
     }
 
     /// Returns the current list, and then the others that copies of the lab directory signed with its version.
-    pub fn list_tied_lists(&self) -> impl Iterator<Item = &NodeList> {
+    pub(super) fn list_tied_lists(&self) -> impl Iterator<Item = &NodeList> {
         let precedence = self.get_current_list().get_precedence();
         self.lists
             .iter()

@@ -15,6 +15,7 @@ mod membership;
 mod namespace_settings;
 mod node_list;
 mod node_proof;
+mod ordering;
 mod placement;
 mod sites;
 #[cfg(test)]
@@ -34,5 +35,6 @@ pub use membership::*;
 pub use namespace_settings::*;
 pub use node_list::*;
 pub use node_proof::*;
+pub use ordering::*;
 pub use sites::*;
 pub use updates::*;

@@ -9,7 +9,7 @@ use super::{
     Admission, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
     SponsorCertificate, compute_default_weight_cap, validate_name,
 };
-use crate::{Hash, Incarnation, LabId, Signed, Slot, Verifier, VerifyError, hash_object};
+use crate::{Hash, Incarnation, LabId, Signature, Signed, Slot, Verifier, VerifyError, hash_object};
 
 /// A node ends its response to a membership request with the update that reaches this size.
 pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
@@ -35,6 +35,10 @@ pub enum MembershipError {
     UnknownLab(LabId),
     #[error("the certificate has {actual} sponsors' signatures, but {required} are required")]
     MissingSponsors { actual: usize, required: usize },
+    #[error("a sponsor has replaced its root key since it signed the certificate, and must sign it again")]
+    ReplacedSponsorKey,
+    #[error("the root key rotation of lab {0} is not derived from its current node list")]
+    OutdatedRotation(String),
     #[error("lab {0} has already been admitted with another certificate")]
     AlreadyAdmitted(String),
     #[error("the first replicas of lab {0} are not in five other labs")]
@@ -205,7 +209,7 @@ impl Membership {
     }
 
     /// Verifies each signature that `certificate` has, under any past or present root key of its sponsor.
-    /// A certificate therefore stays valid through later rotations and removals.
+    /// A published certificate therefore stays valid through later rotations and removals.
     pub fn verify_sponsors(
         &self,
         certificate: &SponsorCertificate,
@@ -219,6 +223,17 @@ impl Membership {
             }
         }
         Ok(())
+    }
+
+    /// Returns the number of sponsors whose present root key has signed `certificate`.
+    pub fn count_current_sponsors(&self, certificate: &SponsorCertificate, verifier: &Verifier) -> usize {
+        let is_current = |(sponsor, signature): &(&LabId, &Signature)| {
+            self.get_lab(sponsor).is_some_and(|lab| {
+                let root_key = lab.get_current_list().get_root_key();
+                verifier.verify_detached(&root_key, &certificate.decision, signature).is_ok()
+            })
+        };
+        certificate.signatures.iter().filter(is_current).count()
     }
 
     fn merge_certificate(
@@ -299,7 +314,7 @@ impl Membership {
         Ok(Some(lab))
     }
 
-    fn require_lab(&self, id: &LabId) -> Result<&Lab, MembershipError> {
+    pub(super) fn require_lab(&self, id: &LabId) -> Result<&Lab, MembershipError> {
         self.get_lab(id).ok_or(MembershipError::UnknownLab(*id))
     }
 }

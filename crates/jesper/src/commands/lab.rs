@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use jesper_admin::{AdminError, LabDirectory};
-use jesper_types::{Lab, Membership, PoolConfig, SecretKey};
+use jesper_types::{Lab, Membership, OFFLINE_VERSION_STEP, PoolConfig, SecretKey, compute_next_version};
 use serde_json::json;
 
 use super::lab_session::LabArguments;
@@ -34,7 +34,16 @@ enum LabCommand {
         lab: LabArguments,
     },
     /// Send the lab's node list to the pool, and restore any data key that its key ring has lost
-    Publish(LabArguments),
+    Publish {
+        #[command(flatten)]
+        lab: LabArguments,
+        /// Sign the list with a version above the one that `pool publish` has named
+        #[arg(long, value_name = "VERSION", requires = "offline", value_parser = clap::value_parser!(u64).range(..1 << 62))]
+        after_version: Option<u64>,
+        /// Abandon an interrupted root key rotation whose lab directory is lost
+        #[arg(long, conflicts_with = "offline")]
+        discard_rotation: bool,
+    },
     /// Replace the root key; nodes, users and data are not affected
     RotateKey(LabArguments),
 }
@@ -44,17 +53,23 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         match arguments.command {
             LabCommand::Create { name, lab } => create_lab(&name, &lab.lab_directory, context),
             LabCommand::Join { pool, lab } => join_pool(&pool, &lab, context).await,
-            LabCommand::Publish(lab) => {
+            LabCommand::Publish { lab, after_version, discard_rotation } => {
                 let mut session = lab.open_session(context).await?;
-                // It can repeat a revocation that has reached too few labs.
-                session.needs_lab_quorum = true;
-                session.commit_list(json!({}), "Signed the node list.".into()).await?;
+                session.discards_rotation = discard_rotation;
+                match after_version.map(|version| version.max(session.lab.list().version)) {
+                    Some(version) => {
+                        session.lab.save_list_as(compute_next_version(version, OFFLINE_VERSION_STEP))?
+                    }
+                    None => session.save_and_publish_list().await?,
+                }
+                session.print_change(json!({}), "Signed the node list.".into())?;
                 lab.recover_generations(session).await
             }
             LabCommand::RotateKey(lab) => {
                 let mut session = lab.open_session(context).await?;
                 session.check_rotation_preconditions().await.context("nothing was changed")?;
                 session.lab.rotate_root_key(SecretKey::generate())?;
+                jesper_types::test_hooks::reach_pause_point("after-root-key-save");
                 let fields = json!({ "root_key": session.lab.list().get_root_key() });
                 session.commit_list(fields, "Replaced the root key. Back up root.toml again.".into()).await
             }
@@ -87,7 +102,11 @@ async fn join_pool(pool_path: &Path, lab: &LabArguments, context: &Context) -> R
     }
     session.lab.join_pool(&config, membership)?;
     if is_pool_running {
-        session.publish_list().await?;
+        session.is_online = true;
+        let failure =
+            "the lab has joined, but its node list is not published; retry with `jesper lab publish`";
+        session.refresh_membership(true).await.context(failure)?;
+        session.save_and_publish_list().await.context(failure)?;
     }
     let text = format!(
         "Lab {name} joined pool {}.\nMove each directory in {} to its machine, and run `jesper node run --dir DIRECTORY` there.",

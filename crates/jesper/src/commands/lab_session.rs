@@ -1,21 +1,26 @@
-//! What the commands that use a lab's root key share: they lock the lab, fetch the membership, sign a change and publish it.
+//! What the commands that use a lab's root key share: they lock the lab, fetch the membership, reserve a version, sign the
+//! change and publish it.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use jesper_admin::LabDirectory;
-use jesper_client::{Client, LabSurvey, Publisher, RecordClient, compute_lab_quorum};
-use jesper_types::{DataKeys, Lab, Membership, NodeList};
+use jesper_client::{Client, LabSurvey, Publisher, RecordClient};
+use jesper_types::wire::{VersionClaim, VersionReservation};
+use jesper_types::{DataKeys, Lab, Membership, RESERVED_VERSION_STEP, compute_next_version};
 use serde_json::Value;
 
 use super::membership_lock::MembershipLock;
-use super::publication::{Publication, check_unrecorded_revocations, require_lab_count, require_own_nodes};
+use super::publication::{Publication, check_rotation, require_lab_count, require_own_nodes, require_quorum};
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Two copies of a lab directory that merge each other's revocations agree in the third attempt.
-const MAX_PUBLICATION_ATTEMPTS: usize = 8;
+/// A further list is needed only for a key ring that arrives during the command.
+const MAX_SIGNED_LISTS: usize = 3;
+const MAX_RESERVATION_ATTEMPTS: usize = 4;
+/// Bounds how many versions a command skips for the reservation that a single lab reports.
+const MAX_SKIPPED_VERSIONS: u64 = 1000 * RESERVED_VERSION_STEP;
 
 #[derive(clap::Args)]
 pub struct LabArguments {
@@ -34,8 +39,8 @@ pub struct LabSession<'a> {
     pub lab: LabDirectory,
     /// False with `--offline` and before the lab has joined a pool.
     pub is_online: bool,
-    /// Requires a quorum of labs to hold the list, even if it has no change that the reachable ones lack.
-    pub needs_lab_quorum: bool,
+    /// Overrides the reservation of an interrupted root key rotation.
+    pub discards_rotation: bool,
     /// The number of labs from which the session has fetched the membership.
     responding_lab_count: usize,
     /// The pool of a directory whose `lab.toml` is from before `lab join`.
@@ -71,8 +76,9 @@ impl LabArguments {
         if session.is_online
             && let (Some(file), Some(published)) = (session.lab.file(), session.lab.find_published_lab())
         {
-            check_unrecorded_revocations(file, published)?;
+            file.check_unrecorded_changes(published)?;
         }
+        session.lab.check_inferred_revocations()?;
         if session.lab.has_outdated_file() {
             eprintln!(
                 "warning: lab.toml lacks a published change, so the published node list replaces it; repeat any unpublished change other than a revocation or retirement"
@@ -82,7 +88,6 @@ impl LabArguments {
                 "warning: lab.toml has an unpublished change, which the lab's next change without --offline also publishes"
             );
         }
-        session.lab.merge_tied_users();
         Ok(session)
     }
 
@@ -96,7 +101,7 @@ impl LabArguments {
             lock,
             is_online,
             lab,
-            needs_lab_quorum: false,
+            discards_rotation: false,
             responding_lab_count: 0,
             unjoined_pool,
             context,
@@ -145,20 +150,10 @@ impl LabSession<'_> {
                 publisher = self.lock.acquire(publisher).await?;
             }
             let survey = publisher.survey_lab(&known, false).await?;
-            self.responding_lab_count = survey.count_responding_labs();
             self.apply_survey(survey)?;
             self.unjoined_pool = None;
         }
         Ok(())
-    }
-
-    /// Fails unless the membership is from a quorum of labs, and so has every confirmed change to users.
-    pub fn require_lab_quorum(&self) -> Result<()> {
-        require_lab_count(
-            self.responding_lab_count,
-            compute_lab_quorum(self.lab.get_membership()?),
-            "respond",
-        )
     }
 
     /// Fails unless enough labs and nodes respond to show every revocation and generation that a rotation must keep.
@@ -168,7 +163,7 @@ impl LabSession<'_> {
         }
         let known = self.lab.get_membership()?;
         let survey = self.create_publisher(known).survey_lab(known, true).await?;
-        require_lab_count(survey.count_responding_labs(), compute_lab_quorum(known), "respond")?;
+        require_lab_count(survey.count_responding_labs(), known.compute_lab_quorum(), "respond")?;
         require_own_nodes(&survey, self.lab.list())
     }
 
@@ -185,8 +180,14 @@ impl LabSession<'_> {
     }
 
     /// Signs and publishes the node list. Prints `summary`, or `fields` with the list's version as JSON.
-    pub async fn commit_list(&mut self, mut fields: Value, summary: String) -> Result<()> {
+    pub async fn commit_list(&mut self, fields: Value, summary: String) -> Result<()> {
         self.save_and_publish_list().await?;
+        self.print_change(fields, summary)
+    }
+
+    /// Prints the result of [`Self::commit_list`].
+    pub fn print_change(&self, mut fields: Value, summary: String) -> Result<()> {
+        self.warn_of_full_key_ring();
         let mut text = summary;
         if self.lab.get_membership().is_err() {
             text += "\nThis directory has not joined a pool, so nothing was published.";
@@ -201,80 +202,116 @@ impl LabSession<'_> {
         self.context.print_result(&fields, text)
     }
 
-    /// Publishes `lab.toml`. What another copy of the lab directory publishes meanwhile is merged into a next version.
-    pub async fn publish_list(&mut self) -> Result<()> {
-        let base_list = self
-            .lab
-            .find_published_lab()
-            .context("the pool does not list the lab")?
-            .get_current_list()
-            .clone();
-        let signed_list = self.lab.list().clone();
-        let is_published = self.publish_until_merged(&base_list)
-            .await
-            .context("the change is signed and saved, but the pool has not confirmed it; retry with `jesper lab publish`")?;
-        self.lab.distribute_pool_files()?;
-        ensure!(
-            is_published
-                && self.lab.find_published_lab().is_some_and(|lab| has_changes(
-                    lab,
-                    &base_list,
-                    &signed_list
-                )),
-            "another copy of the lab directory has published a change at the same time, which replaced this one; repeat the command"
-        );
-        Ok(())
+    /// Signs the node list, and unless the session is offline, does so under a reservation and publishes it.
+    pub async fn save_and_publish_list(&mut self) -> Result<()> {
+        if !self.is_online {
+            return Ok(self.lab.save_list()?);
+        }
+        match self.reserve_version().await {
+            Ok(version) => {
+                self.lab.save_list_as(version)?;
+                self.publish_signed_list().await.context(
+                    "the change is signed and saved, but the pool has not confirmed it; retry with `jesper lab publish`",
+                )?;
+            }
+            Err(error) => self.revoke_without_quorum(error).await?,
+        }
+        Ok(self.lab.distribute_pool_files()?)
     }
 
-    async fn save_and_publish_list(&mut self) -> Result<()> {
-        // Fewer labs than a quorum can lack a confirmed list, which a higher version would replace.
-        let is_minority_view = self.is_online && self.require_lab_quorum().is_err();
-        if self.is_online && self.needs_lab_quorum && self.lab.is_adopted_list_unchanged() {
-            self.require_lab_quorum().context("nothing was changed")?;
+    /// Returns a version above every one that another command can have signed, for a list that is derived from the
+    /// last confirmed one.
+    async fn reserve_version(&mut self) -> Result<u64> {
+        let known = self.lab.get_membership()?.clone();
+        require_lab_count(self.responding_lab_count, known.compute_lab_quorum(), "respond")?;
+        let base_version = self.get_published_lab()?.get_current_list().version;
+        let publisher = self.create_publisher(&self.lab.build_publication()?).with_voters(&known);
+        // This extends the lock, whose release needs the new root key after a rotation.
+        let publisher = self.lock.acquire(publisher).await?;
+        let (holder, mut taken_version) = (rand::random(), base_version.max(self.lab.list().version));
+        for attempt in 1.. {
+            check_rotation(&publisher, &known, self.lab.list()).await?;
+            let version = compute_next_version(taken_version, RESERVED_VERSION_STEP);
+            let root_keys = Vec::from_iter(self.lab.list().list_root_keys());
+            let reservation = VersionReservation { version, holder, root_keys: root_keys.clone() };
+            let claim = VersionClaim::Unsigned { reservation, discards_rotation: self.discards_rotation };
+            let outcome = publisher.reserve_version(base_version, claim).await;
+            let Err(error) = require_quorum(&outcome, "reserve a version") else { return Ok(version) };
+            let Some(highest) = outcome.conflicts.first().filter(|_| attempt < MAX_RESERVATION_ATTEMPTS)
+            else {
+                return Err(error);
+            };
+            let rotation =
+                outcome.conflicts.iter().find(|granted| !root_keys.starts_with(&granted.root_keys));
+            if rotation.is_some_and(|granted| {
+                !self.discards_rotation && !self.lab.resume_rotation(&granted.root_keys)
+            }) && attempt + 1 == MAX_RESERVATION_ATTEMPTS
+            {
+                return Err(error.context(
+                    "another copy of the lab directory has begun a root key rotation; finish it there with `jesper lab publish`, or if that copy is lost, run `jesper lab publish --discard-rotation` while all nodes are up",
+                ));
+            }
+            let credible_version =
+                outcome.conflicts.get(1).map_or(version, |granted| granted.version.max(version));
+            taken_version =
+                highest.version.clamp(version, credible_version.saturating_add(MAX_SKIPPED_VERSIONS));
         }
-        if !(is_minority_view && self.lab.is_list_unchanged()) {
-            self.lab.save_list()?;
-        }
-        self.warn_of_full_key_ring();
-        if self.is_online { self.publish_list().await } else { Ok(()) }
+        unreachable!("the last attempt returns")
     }
 
-    /// Returns false if `lab.toml` would undo a change that was published after this command had signed it.
-    async fn publish_until_merged(&mut self, base_list: &NodeList) -> Result<bool> {
-        let mut required_count =
-            if self.needs_lab_quorum { compute_lab_quorum(self.lab.get_membership()?) } else { 0 };
-        for _ in 0..MAX_PUBLICATION_ATTEMPTS {
+    /// Publishes `lab.toml`, and then a list whose key ring includes any other one that the nodes hold.
+    async fn publish_signed_list(&mut self) -> Result<()> {
+        for _ in 0..MAX_SIGNED_LISTS {
             let file = self.lab.file().context("lab.toml is missing")?.clone();
             let (known, publisher) =
                 (self.lab.get_membership()?.clone(), self.create_publisher(&self.lab.build_publication()?));
-            let publisher = self.lock.acquire(publisher).await?;
-            let survey = publisher.survey_lab(&known, false).await?;
-            if survey.get_lab().is_some_and(|lab| file.is_outdated(lab)) {
-                self.apply_survey(survey)?;
-                return Ok(false);
-            }
-            survey.get_lab().map_or(Ok(()), |lab| check_unrecorded_revocations(&file, lab))?;
-            let publication = Publication { publisher: &publisher, file: &file, known: &known };
-            required_count = publication.count_required_labs()?.max(required_count);
-            if publication.is_rotation()? {
+            let publication = Publication::new(publisher.clone(), &file, &known)?;
+            let mut is_ring_complete = true;
+            if publication.is_rotation() {
                 self.apply_survey(publication.publish_rotation().await?)?;
-                if self.lab.has_outdated_file() || self.lab.lacks_recovered_generation() {
-                    self.lab.save_list()?;
-                    continue;
+                is_ring_complete = !self.lab.has_outdated_file() && !self.lab.lacks_recovered_generation();
+            }
+            if is_ring_complete {
+                publication.publish_file().await?;
+                self.apply_survey(publisher.survey_lab(&known, false).await?)?;
+                if !self.get_published_lab()?.needs_new_key_ring() {
+                    return Ok(());
                 }
             }
-            self.apply_survey(publication.publish_file(required_count).await?)?;
-            if !self.lab.merge_tied_lists(base_list)
-                && !self.lab.find_published_lab().is_some_and(Lab::needs_new_key_ring)
-            {
-                return Ok(true);
-            }
-            self.lab.save_list()?;
+            let version = self.reserve_version().await?;
+            self.lab.save_list_as(version)?;
         }
-        bail!("another copy of the lab directory keeps publishing changes")
+        bail!("another copy of the lab directory keeps publishing revocations")
+    }
+
+    /// Signs and publishes the node list if it only revokes keys. Otherwise it returns `quorum_error`.
+    async fn revoke_without_quorum(&mut self, quorum_error: anyhow::Error) -> Result<()> {
+        let (published, list) = (self.get_published_lab()?, self.lab.list());
+        let current = published.get_current_list();
+        let has_revocation = list.users != current.users || list.nodes != current.nodes;
+        if !has_revocation || !list.only_revokes(current) || published.has_replaced_key_ring() {
+            let has_other_change = self.lab.file().is_some_and(|file| {
+                !self.lab.has_outdated_file() && list.only_revokes(&file.lab) && *list != file.lab
+            });
+            return Err(quorum_error.context(match has_other_change {
+                true => "nothing was changed; a revocation needs no quorum once lab.toml, which has another unpublished change, is moved away",
+                false => "nothing was changed",
+            }));
+        }
+        self.lab.save_list_as(current.version + 1)?;
+        let file = self.lab.file().context("lab.toml is missing")?.clone();
+        let (known, publisher) =
+            (self.lab.get_membership()?.clone(), self.create_publisher(&self.lab.build_publication()?));
+        Publication::new(publisher, &file, &known)?.publish_without_quorum(quorum_error).await?;
+        Ok(self.lab.set_membership(self.lab.build_publication()?)?)
+    }
+
+    fn get_published_lab(&self) -> Result<&Lab> {
+        self.lab.find_published_lab().context("the pool does not list the lab")
     }
 
     fn apply_survey(&mut self, survey: LabSurvey) -> Result<()> {
+        self.responding_lab_count = survey.count_responding_labs();
         self.lab.recover_generations(survey.list_unconfirmed_generations());
         Ok(self.lab.set_membership(survey.membership)?)
     }
@@ -300,12 +337,4 @@ impl LabSession<'_> {
             .list_root_keys()
             .map(move |key| RecordClient::new(membership.clone(), self.lab.id(), key).with_timeout(timeout))
     }
-}
-
-/// Returns whether `published` has the users and node entries that `changed` adds to `base`. The key ring holds the rest.
-fn has_changes(published: &Lab, base: &NodeList, changed: &NodeList) -> bool {
-    let list = published.get_current_list();
-    let mut nodes = changed.nodes.iter().filter(|node| !node.is_retired());
-    changed.users.iter().all(|user| base.users.contains(user) || list.users.contains(user))
-        && nodes.all(|node| base.nodes.contains(node) || list.nodes.contains(node))
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool};
-use jesper_client::{Publisher, RecordClient, compute_lab_quorum};
+use jesper_client::{Publisher, RecordClient};
+use jesper_types::wire::VersionClaim;
 use jesper_types::{
     Admission, Decision, LabId, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate,
     SponsorCertificate, Verifier,
@@ -18,12 +20,15 @@ use super::lab_session::{LabArguments, LabSession};
 use super::membership_lock::MembershipLock;
 use super::node_drain::count_shards_dependent_on_lab;
 use super::pool_settings::SettingsArguments;
-use super::publication::{publish_lab_file, require_lab_count};
+use super::publication::{publish_lab_file, require_lab_count, require_quorum};
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
 
 /// With more, a new lab's first shard continues only after a possible loss.
 const MAX_LOST_FIRST_REPLICAS: usize = 2;
+/// Nodes refuse a reservation until gossip has brought them the previous certificate.
+const MAX_RESERVATION_ATTEMPTS: usize = 5;
+const RESERVATION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -79,12 +84,21 @@ enum PoolCommand {
     Publish {
         /// The signed file
         file: PathBuf,
-        /// Remove a lab even if that can lose other labs' saved writes, admit or remove one without a quorum of labs, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        overrides: Overrides,
     },
     /// List the pool's labs
     Labs,
+}
+
+#[derive(Clone, Copy, Default, clap::Args)]
+struct Overrides {
+    /// Remove a lab even if that can lose other labs' saved writes, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
+    #[arg(long)]
+    force: bool,
+    /// Admit or remove a lab although most labs are destroyed; labs that are only down can hold a conflicting certificate
+    #[arg(long)]
+    without_quorum: bool,
 }
 
 #[derive(clap::Args)]
@@ -131,7 +145,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 let file = CertificateFile::load(&path, session.lab.get_membership()?.pool_id())?;
                 sign_certificate(session, file.certificate, &path, context).await
             }
-            PoolCommand::Publish { file, force } => publish_file(&file, force, context).await,
+            PoolCommand::Publish { file, overrides } => publish_file(&file, overrides, context).await,
             PoolCommand::Labs => list_labs(context).await,
         }
     })
@@ -174,14 +188,18 @@ async fn sign_certificate(
     let mut membership = session.lab.get_membership()?.clone();
     let description = check_decision(&certificate.decision, &membership)?;
     session.lab.sign_certificate(&mut certificate)?;
-    let (signature_count, required_count) = (certificate.signatures.len(), membership.sponsor_count());
+    let signature_count =
+        membership.count_current_sponsors(&certificate, &Verifier::new(membership.pool_id()));
+    let required_count = membership.sponsor_count();
     CertificateFile { pool: membership.pool_id(), certificate: certificate.clone() }.save(path)?;
     let is_published = signature_count >= required_count && session.is_online;
     let next_step = if is_published {
         let failure = "the certificate is complete, but not published; retry with `jesper pool publish`";
         let client = session.connect(&membership).await.context(failure)?;
         let publisher = session.create_publisher(&membership);
-        publish_decision(&client, publisher, &mut membership, certificate, false).await.context(failure)?;
+        publish_decision(&client, publisher, &mut membership, certificate, Overrides::default())
+            .await
+            .context(failure)?;
         session.lab.set_membership(membership)?;
         "It is published and in effect.".into()
     } else if signature_count >= required_count {
@@ -241,14 +259,17 @@ async fn check_remaining_copies(client: &RecordClient, lab: LabId) -> Result<()>
     Ok(())
 }
 
-async fn publish_file(path: &Path, is_forced: bool, context: &Context) -> Result<()> {
+async fn publish_file(path: &Path, overrides: Overrides, context: &Context) -> Result<()> {
     let client = context.connect()?.records().clone();
     match PublicFile::load(path, client.get_membership().pool_id())? {
         PublicFile::Lab(file) => {
+            if overrides.without_quorum {
+                return Err(ExitCode::Usage.with_message("--without-quorum applies only to a certificate"));
+            }
             let secret_key = context.load_config()?.secret_key;
-            publish_lab_file(&client, &secret_key, &file, is_forced).await?
+            publish_lab_file(&client, &secret_key, &file, overrides.force).await?
         }
-        PublicFile::Certificate(file) => publish_certificate(client, file.certificate, is_forced).await?,
+        PublicFile::Certificate(file) => publish_certificate(client, file.certificate, overrides).await?,
     }
     context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
 }
@@ -256,71 +277,81 @@ async fn publish_file(path: &Path, is_forced: bool, context: &Context) -> Result
 async fn publish_certificate(
     client: RecordClient,
     certificate: SponsorCertificate,
-    is_forced: bool,
+    overrides: Overrides,
 ) -> Result<()> {
     let mut membership = client.fetch_published_membership(&[client.lab()]).await?;
     let publisher = Publisher::new(vec![client.clone()], client.lab());
-    publish_decision(&client, publisher, &mut membership, certificate, is_forced).await
+    publish_decision(&client, publisher, &mut membership, certificate, overrides).await
 }
 
 /// Publishes `certificate` and applies it to `membership`. A node keeps its first admission of a lab, and six labs must
-/// remain, so it needs a quorum of labs, which includes holders of the earlier certificates.
+/// remain, so a quorum of labs must reserve its position after the certificates that it was checked against.
 async fn publish_decision(
     client: &RecordClient,
     publisher: Publisher,
     membership: &mut Membership,
     certificate: SponsorCertificate,
-    is_forced: bool,
+    overrides: Overrides,
 ) -> Result<()> {
     let (mut known, verifier) = (membership.clone(), Verifier::new(membership.pool_id()));
     let update = MembershipUpdate::Certificate(Arc::new(certificate.clone()));
     membership.apply_update(&update, &verifier)?;
-    let mut lock = MembershipLock::for_update(update.clone(), is_forced);
-    let mut checked_labs = None;
-    let (publisher, mut survey) = loop {
+    let mut lock = MembershipLock::for_update(update.clone(), overrides.force);
+    let (mut checked_labs, mut attempt_count) = (None, 0);
+    let (publisher, mut voters) = loop {
         let publisher = lock.acquire(publisher.clone()).await?;
         let survey = publisher.survey_lab(&known, false).await?;
-        let labs = BTreeSet::from_iter(survey.membership.list_labs().map(|lab| lab.id));
-        // Other labs can have left since the sponsors signed a removal. Its checks can outlast the lock's lease.
+        known = survey.membership.clone();
+        if !overrides.without_quorum {
+            require_lab_count(survey.count_responding_labs(), known.compute_lab_quorum(), "respond").context(
+                "cannot exclude another admission or removal; if the other labs are destroyed, use `jesper pool publish --without-quorum`",
+            )?;
+        }
+        known.check_new_update(&update, &verifier)?;
+        let labs = BTreeSet::from_iter(known.list_labs().map(|lab| lab.id));
         match &certificate.decision {
+            // Other labs can have left since the sponsors signed. These checks can outlast the lock's lease.
             Decision::Remove(id) if labs.contains(id) && checked_labs.as_ref() != Some(&labs) => {
-                check_decision(&certificate.decision, &survey.membership)?;
-                if !is_forced {
-                    let quorum = compute_lab_quorum(&survey.membership);
-                    require_lab_count(survey.count_responding_labs(), quorum, "respond").context(
-                        "cannot exclude the removal of another lab; `jesper pool publish --force` skips the quorum and the check of the remaining copies",
-                    )?;
+                check_decision(&certificate.decision, &known)?;
+                if !overrides.force {
                     check_remaining_copies(client, *id).await?;
                 }
-                (known, checked_labs) = (survey.membership, Some(labs));
+                checked_labs = Some(labs);
+                continue;
             }
-            _ => break (publisher, survey),
+            Decision::Remove(_) => {}
+            Decision::Admit(admission)
+            | Decision::AdmitInSite { admission, .. }
+            | Decision::AdmitWithIncarnations { admission, .. } => {
+                if known.clone().apply_update(&update, &verifier)? {
+                    check_signed_admission(admission, &certificate.decision, &known)?;
+                }
+            }
         }
-    };
-    let required_count = match &certificate.decision {
-        _ if is_forced => 0,
-        // A node that has already received the removal by gossip denies this client's request.
-        Decision::Remove(id) if *id == client.lab() => 0,
-        Decision::Remove(_) => compute_lab_quorum(membership),
-        _ => compute_lab_quorum(&survey.membership),
-    };
-    if let Decision::Admit(admission)
-    | Decision::AdmitInSite { admission, .. }
-    | Decision::AdmitWithIncarnations { admission, .. } = &certificate.decision
-    {
-        require_lab_count(survey.count_responding_labs(), required_count, "respond").context(
-            "cannot exclude an earlier admission of this lab or name; if there is none, `jesper pool publish --force` skips the quorum",
-        )?;
-        if survey.membership.get_lab(&admission.lab.compute_lab_id()).is_none() {
-            check_signed_admission(admission, &certificate.decision, &survey.membership)?;
+        if overrides.without_quorum {
+            return Ok(publisher.publish_updates(vec![update]).await.map(drop)?);
         }
-        survey.membership.apply_update(&update, &verifier)?;
+        let (publisher, claim) = (publisher.with_voters(&known), VersionClaim::Signed(update.clone()));
+        let outcome = publisher.reserve_version(known.count_certificates(), claim).await;
+        attempt_count += 1;
+        if outcome.has_quorum() || !outcome.is_outdated || attempt_count == MAX_RESERVATION_ATTEMPTS {
+            require_quorum(&outcome, "reserve the certificate").context(
+                "nothing was published; if the publication of another certificate was interrupted, repeat that first",
+            )?;
+            break (publisher, known);
+        }
+        tokio::time::sleep(RESERVATION_RETRY_DELAY).await;
+    };
+    // The nodes of a removed lab stop, and those of an admitted one are not running yet.
+    if let Decision::Remove(_) = certificate.decision {
+        voters.apply_update(&update, &verifier)?;
     }
-    require_lab_count(
-        publisher.publish_updates(vec![update]).await?,
-        required_count,
-        "accepted the certificate",
-    )
+    let mut outcome = publisher.with_voters(&voters).publish_reserved_updates(vec![update]).await;
+    // A node that has already received the removal by gossip denies this client's request.
+    if certificate.decision == Decision::Remove(client.lab()) {
+        outcome.quorum = 1;
+    }
+    require_quorum(&outcome, "hold the certificate")
 }
 
 /// Checks what can have changed since the sponsors signed `admission`. Another placement alone is harmless.

@@ -1,6 +1,6 @@
 //! `jesper user`: issues, rotates and revokes a lab's scoped user keys.
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use jesper_types::{Key, Permission, Scope, SecretKey};
 use serde_json::json;
@@ -66,18 +66,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
             UserCommand::Revoke(UserArguments { name, lab }) => {
                 let mut session = lab.open_session(context).await?;
-                // An earlier attempt can have reached too few labs.
-                session.needs_lab_quorum = true;
-                // That quorum shows any later user of the name. At fewer labs, a new generation could diverge from a
-                // confirmed key ring, and so remove every user who was added again.
-                let is_repeated = session.is_online && session.lab.has_revoked_user(&name);
-                if !is_repeated {
-                    session.lab.revoke_user(&name)?;
-                } else if session.require_lab_quorum().is_err() {
-                    eprintln!(
-                        "warning: too few labs respond to show whether user {name} was added again; repeat this command when a quorum responds"
-                    );
-                }
+                session.lab.revoke_user(&name)?;
                 session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await
             }
             UserCommand::List(lab) => {
@@ -119,10 +108,6 @@ fn build_scope(namespaces: Vec<String>, mut permissions: Vec<Permission>) -> Res
 }
 
 async fn issue_user(session: &mut LabSession<'_>, name: &str, scope: Scope) -> Result<()> {
-    // A list that reaches only a minority can later replace the keys that a quorum has confirmed.
-    if session.is_online {
-        session.require_lab_quorum().context("nothing was changed")?;
-    }
     let config_path = session.lab.issue_user(name, scope, SecretKey::generate())?;
     let text = format!(
         "Issued a key to user {name}. Their config is {}, with the pool files beside it.",

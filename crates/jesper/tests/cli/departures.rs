@@ -1,8 +1,11 @@
 //! Retirements and removals that would leave shards without a writer or without five other labs.
 
-use jesper_admin::DevLayout;
+use jesper_admin::{CertificateFile, DevLayout};
+use jesper_client::Publisher;
+use jesper_types::{MembershipUpdate, wire::VersionClaim};
 
 use crate::harness::{TestPool, wait_until};
+use crate::key_rotation::connect_admin;
 
 #[test]
 fn the_last_node_of_a_lab_is_retired_only_by_force_and_status_then_reports_the_lab() {
@@ -60,8 +63,23 @@ fn two_removals_that_reach_disjoint_nodes_leave_six_labs() {
 }
 
 #[test]
-fn two_labs_publish_a_forced_removal() {
+fn two_labs_publish_a_removal_only_on_request() {
     let pool = start_with_signed_removals();
     pool.nodes()[2..].iter().for_each(|node| node.kill().unwrap());
+    pool.run_line(0, "pool publish lab-06.toml --force").assert_failure(4, "but 5 are required");
+    pool.run_line(0, "pool publish lab-06.toml --force --without-quorum").assert_success();
+}
+
+#[tokio::test]
+async fn a_reserved_removal_excludes_another_one_until_it_is_published() {
+    let pool = start_with_signed_removals();
+    let client = connect_admin(&pool).await.records().clone();
+    let file =
+        CertificateFile::load(&pool.get_path("lab-06.toml"), client.get_membership().pool_id()).unwrap();
+    let claim = VersionClaim::Signed(MembershipUpdate::Certificate(file.certificate.into()));
+    assert!(Publisher::new(vec![client.clone()], client.lab()).reserve_version(0, claim).await.has_quorum());
+    pool.run_line(0, "pool publish lab-05.toml --force")
+        .assert_failure(4, "another change has a reservation");
     pool.run_line(0, "pool publish lab-06.toml --force").assert_success();
+    pool.run_line(0, "pool publish lab-05.toml --force").assert_failure(1, "admit another lab");
 }

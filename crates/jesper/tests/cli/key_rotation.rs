@@ -1,9 +1,11 @@
 //! Data keys after a revocation, and changes from outdated lab directories.
 
+mod reservations;
+
 use std::fs;
 
 use futures::TryStreamExt;
-use jesper_admin::{DevLayout, LabFile, NodeConfig};
+use jesper_admin::{DevLayout, LabDirectory, LabFile, NodeConfig};
 use jesper_client::{CHUNK_BYTES, Client, Metadata, Publisher, PutOptions, RecordClient};
 use jesper_types::{ClientConfig, DataKeys, Key, Membership, MembershipUpdate, SecretKey, Verifier};
 use serde_json::json;
@@ -11,7 +13,9 @@ use serde_json::json;
 use crate::data::generate_bytes;
 use crate::harness::{TestPool, wait_until};
 
-async fn connect_admin(pool: &TestPool) -> Client {
+const OUTRANKING_VERSION: u64 = 100 * jesper_types::RESERVED_VERSION_STEP;
+
+pub async fn connect_admin(pool: &TestPool) -> Client {
     Client::connect(pool.get_client_config_path(0)).await.unwrap()
 }
 
@@ -170,7 +174,14 @@ fn sign_outdated_rotation(pool: &TestPool) -> Vec<MembershipUpdate> {
     pool.run_line(0, "lab rotate-key --offline --lab-dir backup").assert_success();
     pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
     pool.put_value("notes/a", "saved");
-    LabFile::load(&pool.get_path("backup/lab.toml")).unwrap().list_updates()
+    sign_with_version(pool, "backup", OUTRANKING_VERSION)
+}
+
+/// Signs the list of the directory `copy` again. Before release 0.5.0, any copy could sign the highest version.
+fn sign_with_version(pool: &TestPool, copy: &str, version: u64) -> Vec<MembershipUpdate> {
+    let mut directory = LabDirectory::open(&pool.get_path(copy)).unwrap();
+    directory.save_list_as(version).unwrap();
+    directory.file().unwrap().list_updates()
 }
 
 async fn publish_unchecked(pool: &TestPool, updates: Vec<MembershipUpdate>) {
@@ -289,7 +300,7 @@ async fn a_node_that_the_newest_list_omits_can_be_retired() {
     for name in ["first", "second"] {
         pool.run_line(0, &format!("user add {name} --offline --lab-dir backup")).assert_success();
     }
-    publish_unchecked(&pool, LabFile::load(&pool.get_path("backup/lab.toml")).unwrap().list_updates()).await;
+    publish_unchecked(&pool, sign_with_version(&pool, "backup", OUTRANKING_VERSION)).await;
     pool.run_line(0, "node retire omitted --force --lab-dir backup").assert_success();
     assert_eq!(pool.list_field("node list", "state")[1], "retired");
 }
@@ -317,7 +328,6 @@ fn a_repeated_revocation_needs_a_quorum_of_labs_but_a_retirement_does_not() {
         pool.run_line(0, command).assert_failure(4, "but 4 are required");
     }
     pool.run_line(0, "node retire n00 --force --lab-dir pool/lab-05").assert_success();
-    pool.run_line(0, "node add n01 --address 127.0.0.1:1 --lab-dir pool/lab-00").assert_success();
 }
 
 #[test]
@@ -421,10 +431,9 @@ fn a_lab_file_of_version_1_removes_no_published_user() {
     pool.add_user("bob", "");
     copy_lab_directory(&pool, "backup");
     pool.add_user("carol", "");
-    let mut backup = jesper_admin::LabDirectory::open(&pool.get_path("backup")).unwrap();
-    (0..2).for_each(|_| backup.save_list().unwrap());
-    let (path, file) = (backup.get_lab_file_path(), backup.file().unwrap().clone());
-    drop(backup);
+    sign_with_version(&pool, "backup", OUTRANKING_VERSION);
+    let path = pool.get_path("backup/lab.toml");
+    let file = LabFile::load(&path).unwrap();
     LabFile { format_version: None, ancestors: Vec::new(), ..file }.save(&path).unwrap();
 
     for command in ["pool publish backup/lab.toml", "lab publish --lab-dir backup"] {
@@ -435,30 +444,35 @@ fn a_lab_file_of_version_1_removes_no_published_user() {
     pool.run_as_user("carol", "pool labs").assert_success();
 }
 
-/// Signs one change in each of the copies `first` and `second`, and publishes both lists with one version.
+/// Adds alice, and then publishes one change from each of the copies `first` and `second` with one version, as
+/// releases before 0.5.0 could.
 async fn publish_tied_lists(pool: &TestPool, first_change: &str, second_change: &str) {
+    pool.run_line(0, "user add alice --offline --lab-dir pool/lab-00").assert_success();
+    publish_unchecked(pool, sign_with_version(pool, "pool/lab-00", 10)).await;
+    pool.run_line(0, "user list --lab-dir pool/lab-00").assert_success();
     for (copy, change) in [("first", first_change), ("second", second_change)] {
         copy_lab_directory(pool, copy);
         pool.run_line(0, &format!("{change} --offline --lab-dir {copy}")).assert_success();
-        let file = LabFile::load(&pool.get_path(copy).join("lab.toml")).unwrap();
-        publish_unchecked(pool, file.list_updates()).await;
+        publish_unchecked(pool, sign_with_version(pool, copy, 11)).await;
     }
 }
 
 #[tokio::test]
-async fn the_merge_of_a_tie_keeps_a_user_who_is_added_again() {
+async fn the_divergent_rings_of_an_old_tie_keep_a_revocation_and_permit_a_new_user() {
     let pool = TestPool::start();
-    pool.add_user("alice", "");
     publish_tied_lists(&pool, "user revoke alice", "user rotate alice").await;
+    pool.stop_all().unwrap();
+    pool.start_all().unwrap();
+    let as_rotated_user = "--config second/users/alice/client.toml pool labs";
+    pool.run_line(0, as_rotated_user).assert_exit_code(8);
     pool.run_line(0, "user add alice --lab-dir first").assert_success();
     pool.run_line(0, "--config first/users/alice/client.toml pool labs").assert_success();
-    pool.run_line(0, "--config second/users/alice/client.toml pool labs").assert_exit_code(8);
+    pool.run_line(0, as_rotated_user).assert_exit_code(8);
 }
 
 #[tokio::test]
-async fn the_merge_of_a_tie_restores_no_revoked_name() {
+async fn a_revocation_covers_both_keys_of_an_old_tie() {
     let pool = TestPool::start();
-    pool.add_user("alice", "");
     publish_tied_lists(&pool, "user add eve", "user add eve").await;
     pool.run_line(0, "user revoke eve --lab-dir first").assert_success();
     assert_eq!(pool.list_field("user list --lab-dir second", "name"), json!(["admin", "alice"]));
@@ -514,22 +528,29 @@ fn a_lab_file_of_version_2_covers_a_rotated_key_after_a_published_revocation() {
             membership.apply_updates(&file.list_updates(), &Verifier::new(file.pool)).unwrap();
             membership.save_updates(&pool.get_path("backup/pool.updates")).unwrap();
         }
-        for command in ["user list", "lab publish"] {
-            pool.run_line(0, &format!("{command} --lab-dir backup")).assert_success();
+        pool.run_line(0, "user list --lab-dir backup").assert_success();
+        let output = pool.run_line(0, "lab publish --lab-dir backup");
+        if is_release_0_2 {
+            // The same files result if the copy has revoked bob again, and eve was added again.
+            output.assert_failure(1, "covers these users: eve;");
+            fs::remove_file(pool.get_path("backup/lab.toml")).unwrap();
+            pool.run_line(0, "user revoke eve --lab-dir backup").assert_success();
+        } else {
+            output.assert_success();
         }
         pool.run_as_user("eve", "pool labs").assert_failure(8, "revoked");
     }
 }
 
 #[test]
-fn a_revocation_that_a_quorum_holds_is_repeated_without_a_new_generation() {
+fn each_repetition_of_a_revocation_starts_a_generation() {
     let pool = TestPool::start();
     pool.add_user("eve", "");
     for _ in 0..2 {
         pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
     }
     let file = LabFile::load(&pool.get_lab_directory(0).join("lab.toml")).unwrap();
-    assert_eq!(file.key_ring.unwrap().generations().len(), 1);
+    assert_eq!(file.key_ring.unwrap().generations().len(), 2);
 }
 
 #[test]
@@ -554,7 +575,7 @@ async fn a_node_that_the_newest_list_omits_can_be_activated() {
     for name in ["first", "second"] {
         pool.run_line(0, &format!("user add {name} --offline --lab-dir backup")).assert_success();
     }
-    publish_unchecked(&pool, LabFile::load(&pool.get_path("backup/lab.toml")).unwrap().list_updates()).await;
+    publish_unchecked(&pool, sign_with_version(&pool, "backup", OUTRANKING_VERSION)).await;
     pool.run_line(0, "node set omitted --active --lab-dir backup").assert_success();
     assert_eq!(pool.list_field("node list", "state"), json!(vec!["active"; 7]));
 }
@@ -570,9 +591,7 @@ fn the_publication_of_a_repeated_offline_revocation_needs_a_quorum_of_labs() {
     pool.run_line(0, "pool publish pool/lab-00/lab.toml").assert_failure(4, "but 4 are required");
 }
 
-/// An open bug: a key that only the replaced list holds is not revoked, so no generation starts.
 #[tokio::test]
-#[should_panic(expected = "the revoked key decrypts a later value")]
 async fn a_key_that_reached_a_minority_decrypts_no_later_value() {
     let pool = TestPool::start_with_namespaces();
     let run_until_success = |line: &str| wait_until(line, || pool.run_line(0, line).exit_code == Some(0));
@@ -584,6 +603,10 @@ async fn a_key_that_reached_a_minority_decrypts_no_later_value() {
     majority.iter().for_each(|node| node.kill().unwrap());
     pool.run_line(0, "user add eve --offline --lab-dir backup").assert_success();
     pool.run_line(0, "lab publish --lab-dir backup").assert_exit_code(4);
+    // No command sends this file to a minority, but a lying lab can.
+    let client = connect_admin(&pool).await.records().clone();
+    let updates = LabFile::load(&pool.get_path("backup/lab.toml")).unwrap().list_updates();
+    assert_eq!(Publisher::new(vec![client.clone()], client.lab()).publish_updates(updates).await.unwrap(), 2);
     let as_eve = "--config backup/users/eve/client.toml pool labs";
     run_until_success(as_eve);
     let eve = ClientConfig::load(&pool.get_path("backup/users/eve/client.toml")).unwrap();
@@ -592,8 +615,7 @@ async fn a_key_that_reached_a_minority_decrypts_no_later_value() {
 
     minority.iter().for_each(|node| node.kill().unwrap());
     pool.start_nodes(majority).unwrap();
-    // The second revocation gives this directory the higher version.
-    (0..2).for_each(|_| run_until_success(revocation));
+    run_until_success(revocation);
     pool.start_nodes(minority).unwrap();
     wait_until("the pool refuses eve", || pool.run_line(0, as_eve).exit_code == Some(8));
     fs::write(pool.get_path("value"), "secret").unwrap();

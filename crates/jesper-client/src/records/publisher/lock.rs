@@ -1,14 +1,13 @@
-//! Acquires a membership lock at the nodes of a publisher, publishes under it and releases it.
+//! Acquires a membership lock at the nodes of a publisher, and releases it.
 
 use std::collections::BTreeSet;
 
 use futures::FutureExt;
 use futures::future::{join_all, pending, select};
-use jesper_types::wire::{LockAction, Refusal, Request, Response};
-use jesper_types::{MembershipUpdate, NodeId};
+use jesper_types::NodeId;
+use jesper_types::wire::{LockAction, Request, Response};
 
-use super::{MIN_CONFIRMING_LAB_COUNT, NodeResult, Publisher, compute_lab_quorum, count_labs};
-use crate::{Answer, Result};
+use super::{NodeResult, Publisher};
 
 #[derive(Clone)]
 pub(super) struct LockGrants {
@@ -20,8 +19,8 @@ impl Publisher {
     /// Makes one attempt to acquire or extend a lock. Returns false if another command holds it. An outage is no
     /// conflict: the caller's next request reports it.
     pub async fn try_acquire_lock(&mut self, token: u64, action: LockAction) -> bool {
-        let (request, quorum) = (Request::LockMembership { token, action }, self.compute_quorum());
-        let results = self.call_quorum(&request, quorum, false).await;
+        let (request, quorum) = (Request::LockMembership { token, action }, self.voters.compute_lab_quorum());
+        let results = self.call_quorum(&request, false).await;
         self.lock = Some(LockGrants { token, nodes: list_accepting_nodes(&results).collect() });
         let is_acquired = !has_lock_conflict(&results, quorum);
         if !is_acquired {
@@ -37,35 +36,6 @@ impl Publisher {
         let call_node = |node: &NodeId| self.call_node(*node, &request);
         let other_calls = join_all(self.list_nodes().difference(&nodes).map(call_node));
         select(other_calls.then(|_| pending::<()>()), join_all(nodes.iter().map(call_node))).await;
-    }
-
-    /// Sends `updates` to the nodes that have granted the lock, and fails if it is lost. Omits the results of the
-    /// nodes that need an unconditional publication.
-    pub(super) async fn publish_under_lock(&self, updates: &[MembershipUpdate]) -> Result<Vec<NodeResult>> {
-        // Honest nodes grant no lock for a repeated publication, so a liar could be the only one to receive it.
-        let is_granted = |lock: &&LockGrants| count_labs(lock.nodes.iter()) >= MIN_CONFIRMING_LAB_COUNT;
-        let Some(LockGrants { token, nodes }) = self.lock.as_ref().filter(is_granted) else {
-            return Ok(Vec::new());
-        };
-        let request =
-            Request::LockMembership { token: *token, action: LockAction::Publish(updates.to_vec()) };
-        let mut results = join_all(nodes.iter().map(|&node| self.call_node(node, &request))).await;
-        if list_accepting_nodes(&results).next().is_some()
-            && !has_lock_conflict(&results, self.compute_quorum())
-        {
-            results.retain(|result| !is_conflict(result));
-            return Ok(results);
-        }
-        let refusal = Refusal::Unavailable("the command has lost its membership lock".into());
-        let answers = results.into_iter().filter_map(|(node, result)| match result {
-            Ok(Response::LockConflict) => Some((node, Answer::Refused(refusal.clone()))),
-            result => Some((node, result.err()?)),
-        });
-        Err(self.clients[0].create_error(answers.collect()))
-    }
-
-    fn compute_quorum(&self) -> usize {
-        compute_lab_quorum(&self.clients[0].get_membership())
     }
 }
 
@@ -86,7 +56,7 @@ fn is_conflict((_, result): &NodeResult) -> bool {
     matches!(result, Ok(Response::LockConflict))
 }
 
-fn list_accepting_nodes(results: &[NodeResult]) -> impl Iterator<Item = NodeId> {
+pub(super) fn list_accepting_nodes(results: &[NodeResult]) -> impl Iterator<Item = NodeId> {
     results.iter().filter(|(_, result)| matches!(result, Ok(Response::Done))).map(|(node, _)| *node)
 }
 

@@ -1,14 +1,19 @@
 //! Extends a user's revocation to a key that another copy of the lab directory has issued without knowing of it.
+//!
+//! This applies only to the lists of releases before 0.5.0, whose revocation could lose to an unconfirmed list.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Grant, KeyRing};
-use crate::{Lab, PublicKey};
+use crate::{Lab, OFFLINE_VERSION_STEP, PublicKey};
 
 impl Lab {
     /// Returns the key and name of each listed user whom one of two divergent key rings has removed: that ring
     /// revokes a key of the name, and grants the data keys to no other key that is known under it.
     pub(crate) fn find_removed_users(&self) -> BTreeMap<PublicKey, String> {
+        if self.get_current_list().version >= OFFLINE_VERSION_STEP {
+            return BTreeMap::new();
+        }
         let is_divergent = |ring: &KeyRing| {
             let mut others = self.key_rings.iter().filter(|other| !std::ptr::eq(&other.payload, ring));
             others.any(|other| !other.supersedes(ring) && !ring.supersedes(other))

@@ -1,0 +1,88 @@
+//! The rules that order the changes of a lab's node list, and of the set of labs.
+//!
+//! A list's version has three ranges of digits, so that a list with less authority never outranks one that is derived
+//! from the same base with more. A quorum of labs reserves each version before its list is published.
+
+use super::{Lab, Membership, MembershipError, MembershipUpdate, NodeList, NodeState};
+use crate::{Hash, Verifier, hash_object};
+
+/// A list that is signed under a reservation has a multiple of this as its version.
+pub const RESERVED_VERSION_STEP: u64 = 100_000_000;
+/// A list that is signed offline has the next multiple of this, unless it only revokes keys, which adds 1.
+/// Releases before 0.5.0 added 1 for every change.
+pub const OFFLINE_VERSION_STEP: u64 = 10_000;
+
+impl NodeList {
+    /// Returns whether this list differs from `base` only by omitted users and retired nodes. Nodes keep those
+    /// changes whichever list wins.
+    pub fn only_revokes(&self, base: &Self) -> bool {
+        let mut expected = Self { version: self.version, ..base.clone() };
+        expected.users.retain(|user| self.users.contains(user));
+        for (node, own) in expected.nodes.iter_mut().zip(&self.nodes) {
+            node.state = if own.is_retired() { NodeState::Retired } else { node.state };
+        }
+        // Only an older list has these nodes.
+        let added_nodes = self.nodes.iter().skip(base.nodes.len());
+        expected.nodes.extend(added_nodes.filter(|node| node.is_retired()).cloned());
+        *self == expected
+    }
+
+    /// Returns whether this list can be published without a reservation: it outranks no list that has added or
+    /// changed anything since `base`.
+    pub fn needs_no_reservation(&self, base: &Self) -> bool {
+        self.only_revokes(base) && self.version / OFFLINE_VERSION_STEP == base.version / OFFLINE_VERSION_STEP
+    }
+}
+
+impl Membership {
+    /// Returns the smallest number of labs of which any two sets share two labs, and so an honest one.
+    pub fn compute_lab_quorum(&self) -> usize {
+        (self.list_labs().filter(|lab| lab.list_nodes().next().is_some()).count() + 3) / 2
+    }
+
+    /// Returns the number of admissions and removals since the founding.
+    pub fn count_certificates(&self) -> u64 {
+        let count_lab_certificates = |lab: &Lab| u64::from(!lab.is_founder()) + u64::from(lab.is_removed());
+        self.list_all_labs().map(count_lab_certificates).sum()
+    }
+
+    /// Returns an id for the valid and unapplied `update`, if a replaced root key can have signed it: it is a root key
+    /// rotation, or a certificate that needs the signature of such a key. Its bytes do not show when it was signed.
+    pub fn identify_undated_update(&self, update: &MembershipUpdate, verifier: &Verifier) -> Option<Hash> {
+        let id = match update {
+            MembershipUpdate::NodeList(list) => {
+                let current = self.get_lab(&list.compute_lab_id())?.get_current_list();
+                let is_rotation = list.rotations.len() > current.rotations.len();
+                is_rotation.then(|| hash_object("jesper.update", &(list.first_root_key, list.get_root_key())))
+            }
+            MembershipUpdate::Certificate(certificate) => {
+                let is_current = self.count_current_sponsors(certificate, verifier) >= self.sponsor_count();
+                (!is_current).then(|| hash_object("jesper.update", &certificate.decision))
+            }
+            MembershipUpdate::Incarnation(_) | MembershipUpdate::KeyRing(_) => None,
+        };
+        id.filter(|_| self.clone().apply_update(update, verifier) == Ok(true))
+    }
+
+    /// Fails if `update`, which no node has reported, relies on a replaced root key or would outrank a later list.
+    pub fn check_new_update(
+        &self,
+        update: &MembershipUpdate,
+        verifier: &Verifier,
+    ) -> Result<(), MembershipError> {
+        match (update, self.identify_undated_update(update, verifier)) {
+            (MembershipUpdate::Certificate(_), Some(_)) => Err(MembershipError::ReplacedSponsorKey),
+            (MembershipUpdate::NodeList(list), Some(_))
+                if list.version <= self.require_lab(&list.compute_lab_id())?.get_current_list().version =>
+            {
+                Err(MembershipError::OutdatedRotation(list.name.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns the lowest multiple of `step` above `version`.
+pub fn compute_next_version(version: u64, step: u64) -> u64 {
+    (version / step).saturating_add(1).saturating_mul(step)
+}
