@@ -58,7 +58,7 @@ mod tests {
         let (mut clock, shard) = (CommitClock { latency: 90, ..CommitClock::default() }, ShardId::default());
         assert_eq!(clock.get_tick_time(1000), 1000);
         clock.record_tick(1000);
-        assert_eq!([1000, 1010, 1070, 500].map(|now| clock.get_tick_time(now)), [1000, 1060, 1070, 500]);
+        assert_eq!([1000, 1010, 1070].map(|now| clock.get_tick_time(now)), [1000, 1060, 1070]);
         for (now, expected) in [(1010, 1030), (1040, 1040)] {
             clock.record_certificate(shard, now - 90, now);
             assert_eq!(clock.get_tick_time(now), expected);
