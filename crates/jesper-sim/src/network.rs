@@ -135,16 +135,6 @@ impl Simulation {
         }
     }
 
-    /// Returns what a receiver decodes from the encoding of `payload`, and the length of that.
-    pub(crate) fn transcode_payload<T: BorshSerialize + BorshDeserialize>(
-        &mut self,
-        payload: &T,
-    ) -> Option<(T, usize)> {
-        let bytes = encode(payload);
-        let decoded = decode(&bytes).inspect_err(|_| self.statistics.increment("malformed frames")).ok()?;
-        Some((decoded, bytes.len()))
-    }
-
     /// Delivers or loses `packet`, whose last byte leaves its sender at `sent_at`.
     pub(crate) fn propagate_packet(&mut self, packet: Packet, lane: Lane, sent_at: Timestamp) {
         let link = (packet.source, packet.destination);
@@ -268,4 +258,11 @@ impl Simulation {
 
 pub fn create_link_error(is_unsent: bool) -> LinkError {
     LinkError { cause: "simulated link failure".into(), is_unsent }
+}
+
+/// Returns what a receiver decodes from the encoding of `payload`, and the length of that.
+/// A malformed frame fails the run: in production it would only close its connection, so a script tests nothing with it.
+pub fn transcode_payload<T: BorshSerialize + BorshDeserialize>(payload: &T) -> (T, usize) {
+    let bytes = encode(payload);
+    (decode(&bytes).expect("every frame must be decodable"), bytes.len())
 }

@@ -18,7 +18,7 @@ use crate::{
     iteration::{Process, Responder},
     liar::Liar,
     machine::Usage,
-    network::{Endpoint, Packet, Payload, create_link_error},
+    network::{Endpoint, Packet, Payload, create_link_error, transcode_payload},
     scheduler::SECOND,
     simulation::{Event, Simulation},
 };
@@ -228,10 +228,7 @@ impl Simulation {
         if self.nodes[index].liar.as_mut().is_some_and(|liar| !liar.filter_packet(&packet)) {
             return;
         }
-        let Some(input) = self.decode_packet(&packet) else {
-            let delay = self.sample_latency();
-            return self.report_lost_packet(packet, delay, false);
-        };
+        let input = self.decode_packet(&packet);
         let process = self.nodes[index].process.as_mut().expect("it was checked above");
         if let Input::Request { responder, .. } = &input {
             process.unanswered_requests.insert(*responder);
@@ -271,21 +268,20 @@ impl Simulation {
         }
     }
 
-    /// Returns `None` for a malformed frame, which closes its connection.
-    fn decode_packet(&mut self, packet: &Packet) -> Option<Input<Responder>> {
-        Some(match (packet.source, &packet.payload) {
+    fn decode_packet(&self, packet: &Packet) -> Input<Responder> {
+        match (packet.source, &packet.payload) {
             (Endpoint::Node(peer), Payload::Peer(message)) => {
-                let (message, byte_count) = self.transcode_payload(message)?;
+                let (message, byte_count) = transcode_payload(message);
                 Input::Message { from: self.nodes[peer].id, message, byte_count }
             }
             (Endpoint::Node(peer), Payload::LinkDown) => Input::LinkDown(self.nodes[peer].id),
             (Endpoint::Client(client), &Payload::Request(token, ref request)) => {
-                let (request, byte_count) = self.transcode_payload(request)?;
+                let (request, byte_count) = transcode_payload(request);
                 let responder = Responder { client, token, lane: select_request_lane(&request) };
                 Input::Request { principal: self.clients[client].principal, request, responder, byte_count }
             }
             packet => unreachable!("a node cannot receive {packet:?}"),
-        })
+        }
     }
 
     pub(crate) fn handle_store_error(&mut self, index: usize, error: &StoreError) -> CheckResult {

@@ -16,7 +16,7 @@ use crate::{
     connections::ConnectionId,
     faults::FaultState,
     machine::Machine,
-    network::{Endpoint, Network, Packet, Payload, create_link_error},
+    network::{Endpoint, Network, Packet, Payload, transcode_payload},
     node::Node,
     scheduler::Scheduler,
     statistics::Statistics,
@@ -171,9 +171,7 @@ impl Simulation {
         match (packet.destination, packet.payload) {
             (Endpoint::Node(index), payload) => self.receive_packet(index, Packet { payload, ..packet }),
             (Endpoint::Client(index), Payload::Response(token, result)) => {
-                let result = result.and_then(|response| {
-                    Ok(self.transcode_payload(&response).ok_or_else(|| create_link_error(false))?.0)
-                });
+                let result = result.map(|response| transcode_payload(&response).0);
                 self.clients[index].handle.environment().handle_response(token, result);
                 self.poll_client(index)?;
             }
