@@ -164,6 +164,12 @@ impl Config {
     }
 }
 
+/// Selects the production thresholds, except for the reserve file, which would take most of a large pool's memory.
+pub fn use_production_store(config: &mut Config) {
+    config.store = StoreConfig { reserve_bytes: config.store.reserve_bytes, ..StoreConfig::default() };
+    config.recovers_sampled_writes = false;
+}
+
 pub(crate) fn choose_value<T: Copy, const N: usize>(rng: &mut impl Rng, values: [T; N]) -> T {
     values[rng.random_range(0..N)]
 }

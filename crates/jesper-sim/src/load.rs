@@ -17,6 +17,9 @@ use crate::{
 
 const VALUE_BYTES: usize = 2048;
 const PUTS_PER_GET: u64 = 2;
+/// Longer than the balancer's period.
+const SETTLING_INTERVAL: u64 = 5 * SECOND;
+const SETTLING_TIMEOUT: u64 = 600 * SECOND;
 
 /// Owner `n` has a share of `1 / (n + 1)` in the puts and the gets. Any owner's client makes the gets.
 pub struct Load {
@@ -63,6 +66,23 @@ impl Load {
         Self { updates_per_second, owners, calls: Vec::new(), initial_totals: Totals::read(simulation) }
     }
 
+    /// Writes every key once, and waits until the splits and moves that this causes have ended.
+    pub fn preload_keys(&self, simulation: &mut Simulation) -> CheckResult {
+        for key in (0..simulation.config.key_count).map(create_key) {
+            for &(owner, client) in &self.owners {
+                let action = simulation.create_put_action(key.clone());
+                simulation.start_call(client, owner, action)?;
+            }
+            simulation.run_for(20 * MILLISECOND)?;
+        }
+        let mut seal_count = None;
+        simulation.wait_until(SETTLING_INTERVAL, SETTLING_TIMEOUT, |simulation| {
+            let counts = simulation.list_cores().map(|(_, core)| core.get_status().counters.certified_seals);
+            let count = counts.sum::<u64>();
+            Ok((seal_count.replace(count) != Some(count)).then_some("the shards keep splitting or moving"))
+        })
+    }
+
     /// Starts calls at random times for `duration`.
     pub fn run_for(&mut self, simulation: &mut Simulation, duration: u64) -> CheckResult {
         let end = simulation.scheduler.now + duration;
@@ -107,7 +127,8 @@ impl Load {
         };
         let last = &self.initial_totals;
         let busy_times = last.busy_times.iter().zip(&first.busy_times).map(|(last, first)| last - first);
-        let mut cpu_percents = Vec::from_iter(busy_times.map(|busy| 100 * busy / (last.time - first.time)));
+        let mut cpu_percents =
+            Vec::from_iter(busy_times.map(|busy| (100 * busy / (last.time - first.time)).min(100)));
         cpu_percents.sort_unstable();
         let owner_p99s =
             self.owners.iter().map(|(owner, _)| list_latencies(true, Some(*owner)).get_percentile(99));

@@ -3,13 +3,12 @@
 use std::num::{NonZeroU64, NonZeroUsize};
 
 use clap::builder::RangedU64ValueParser;
-use jesper_store::StoreConfig;
 use jesper_types::{Limits, REPLICA_COUNT};
 
 use crate::{
     Options, Statistics,
     checkers::CheckResult,
-    config::Config,
+    config::{Config, use_production_store},
     load::Load,
     run_simulation,
     scheduler::{MILLISECOND, SECOND},
@@ -17,7 +16,7 @@ use crate::{
 };
 
 const KEYS_PER_SHARD: usize = 8;
-const WARMUP_DURATION: u64 = 15 * SECOND;
+const WARMUP_DURATION: u64 = 5 * SECOND;
 const STALL_PERIOD: u64 = 4 * SECOND;
 const STALL_DURATION: u64 = 1500 * MILLISECOND;
 
@@ -38,10 +37,10 @@ pub struct LoadRun {
     /// The bandwidth of each machine in each direction, in Mbit/s.
     #[arg(long, default_value = "10000")]
     pub bandwidth: NonZeroU64,
-    /// The measured simulated time, after 15 s of warm-up.
+    /// The measured simulated time, after a preload and 5 s of warm-up.
     #[arg(long, default_value = "8")]
     pub seconds: NonZeroU64,
-    /// A fault of each lab's first machine during the measurement.
+    /// A fault of each lab's first machine during the measurement. By default, a lab has no other machine.
     #[arg(long)]
     pub fault: Option<MachineFault>,
 }
@@ -60,6 +59,7 @@ impl LoadRun {
         run_simulation(self.create_config(seed), options, |simulation| {
             simulation.network.has_exact_timing = true;
             let mut load = Load::new(simulation, self.rate.get());
+            load.preload_keys(simulation)?;
             load.run_for(simulation, WARMUP_DURATION)?;
             load.take_report(simulation)?;
             let first_nodes = Vec::from_iter((0..simulation.nodes.len()).step_by(self.nodes_per_lab.get()));
@@ -78,7 +78,7 @@ impl LoadRun {
 
     fn create_config(&self, seed: u64) -> Config {
         let nodes_per_lab = self.nodes_per_lab.get();
-        Config {
+        let mut config = Config {
             node_counts: vec![nodes_per_lab; self.labs],
             owner_count: self.labs,
             key_count: KEYS_PER_SHARD * nodes_per_lab,
@@ -88,11 +88,11 @@ impl LoadRun {
             nodes_per_machine: self.nodes_per_machine.get(),
             core_count: Some(self.cores.get()),
             bytes_per_second: Some(self.bandwidth.get() * 125_000),
-            store: StoreConfig::default(),
-            recovers_sampled_writes: false,
             network_latency: 40 * MILLISECOND,
             ..Config::new_fault_free(seed)
-        }
+        };
+        use_production_store(&mut config);
+        config
     }
 }
 

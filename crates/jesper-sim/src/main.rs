@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroUsize, process::ExitCode};
 
-use clap::{Parser, Subcommand, builder::PossibleValuesParser};
+use clap::{CommandFactory, Parser, Subcommand, builder::PossibleValuesParser, error::ErrorKind};
 use jesper_sim::{
     LoadRun, OPEN_BUG_SCENARIOS, Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed,
 };
@@ -53,6 +53,12 @@ fn main() -> ExitCode {
             "error: the simulator does not work in the release profile; build it with --profile simulation"
         );
         return ExitCode::from(2);
+    }
+    if arguments.command.is_some()
+        && (arguments.scenario.is_some() || arguments.mass_loss || arguments.nodes_per_lab.is_some())
+    {
+        let message = "--scenario, --mass-loss and --nodes-per-lab cannot precede the subcommand load";
+        Arguments::command().error(ErrorKind::ArgumentConflict, message).exit();
     }
     let seeds = (0..arguments.count)
         .into_par_iter()

@@ -2,7 +2,6 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use jesper_store::StoreConfig;
 use jesper_types::{
     Counter, Query,
     status::ShardRole,
@@ -13,7 +12,7 @@ use super::{Roles, balancing::split_at_every_key};
 use crate::{
     checkers::{CheckResult, ensure},
     client::Action,
-    config::Config,
+    config::{Config, use_production_store},
     load::{Load, LoadReport},
     network::{Endpoint, Packet, Payload},
     scheduler::{MILLISECOND, SECOND},
@@ -34,10 +33,6 @@ const MAX_USUAL_LATENCY: u64 = 250 * MILLISECOND;
 const LARGE_VALUE_BYTES: usize = 2 << 20;
 /// 2 Mbit/s, at which a large value takes 8 s, against the client's timeout of 3 s.
 const SLOW_BYTES_PER_SECOND: u64 = 250_000;
-
-fn use_production_store(config: &mut Config) {
-    (config.store, config.recovers_sampled_writes) = (StoreConfig::default(), false);
-}
 
 fn create_one_core_machines(config: &mut Config) {
     use_production_store(config);
