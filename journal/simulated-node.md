@@ -57,19 +57,23 @@ Profiles of the main job on Zen 5 cores gave these figures per update:
 
 The first two rows solve to 84 µs per iteration and 11 µs per frame. A third profile, with one owner, then predicts
 103 µs where 71 were measured. The others give 16, 24 and 150 µs. The store, the tree and hashing are charged as a multiple
-of the core's own work estimate. My first guess of 5 gave 2,820 µs per update; 2 is fitted to the measured total, so the
-agreement in CPU time below is no evidence. The counts were not fitted.
+of the core's own work estimate. My first guess of 5 gave 2,820 µs per update in the first version of the load; 2 is fitted
+to the measured total there, so agreement in CPU time is no evidence. The counts were not fitted.
 
-`jesper-sim load --seconds 4` (24 one-core machines, 1,800 updates/s), with the factor 5, against real processes behind a relay:
+`jesper-sim load --seconds 4` (24 one-core machines, 1,800 updates/s) against real processes behind a relay:
 
-| Per update | Simulated | Measured |
-|---|---|---|
-| Iterations | 10.6 | 11.1 |
-| fsyncs | 2.47 | 2.62 |
-| Signatures | 2.84 | 3.15 |
-| Verifications | 5.0 | 5.5 |
-| Packets without bare ACKs and jobs | 16.4 | 15.4 |
-| Put p50; p99 | 105; 140 ms | 107; 199 ms |
+| Per update | Simulated, first version | Simulated, with a preload | Measured, with tasks |
+|---|---|---|---|
+| Iterations | 10.6 | 10.1 | 11.1 |
+| fsyncs | 2.47 | 2.24 | 2.62 |
+| Signatures | 2.84 | 2.58 | 3.15 |
+| Verifications | 5.0 | 3.4 | 5.5, or 4.6 without jobs |
+| Packets without bare ACKs and jobs | 16.4 | 15.3 | 15.4 |
+| Node CPU time | | 1,778 µs | 2,167 µs without tasks and tallies |
+| Put p50; p99 | 105; 140 ms | 105; 139 ms | 107; 199 ms |
+
+The first version agreed better by accident: its shards were still splitting and moving. At 200 updates/s on 300 nodes it
+reported 62 verifications per update, so the load now writes every key and waits for the seals first.
 
 The simulated tail is too short: it has no jitter, preemption, tasks or client CPU time.
 
