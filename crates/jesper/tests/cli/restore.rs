@@ -152,13 +152,18 @@ async fn restore_before_a_time_tolerates_fast_and_slow_clients() {
     let time = SystemTime::now();
     tokio::time::sleep(Duration::from_secs(10)).await;
     put_with_clock("new", 0).await;
-    assert_eq!(list_deleted_keys(time, ""), Some(json!(["new"])));
+    // Slow answers widen the interval in which a key is refused.
+    wait_until("no key is refused", || {
+        list_deleted_keys(time, "").inspect(|keys| assert_eq!(*keys, json!(["new"]))).is_some()
+    });
     // Each version has inherited the fast client's date.
     assert_eq!(list_deleted_keys(time, " --trust-dates"), Some(json!(["correct", "fast", "new"])));
     // This version looks like one of a correct client whose age omits an outage.
     put_with_clock("delayed", -280).await;
     let time = humantime::format_rfc3339_micros(time);
-    pool.run_line(0, &format!("restore -r lab-00:raw --before {time} --delete"))
-        .assert_failure(1, "1 of 4 keys are not restored");
+    wait_until("only that key is refused", || {
+        let output = pool.run_line(0, &format!("restore -r lab-00:raw --before {time} --delete"));
+        output.assert_exit_code(1).stderr.contains("1 of 4 keys are not restored")
+    });
     assert_eq!(list_values(&pool), ["correct=1", "delayed=1", "fast=1"]);
 }
