@@ -65,6 +65,14 @@ A writer that holds back its own lab's rotation would also miss the key ring beh
 A `lab.toml` of version 2 does not show which key an unpublished generation revokes. The migration guessed that it was every name, which removed a
 re-added user. The same bytes can also mean a real revocation, so it now migrates only what is certain, and otherwise refuses and names the users.
 
+## Result
+
+The merge of tied lists, the check that a change had survived, and the rules for which change needs how many labs are gone. The code still grew:
+the commands, the admin crate and the client gained 690 lines and lost 550, and nodes and types gained 448 and lost 41. One client-side merge stays, that of key rings.
+
+The first version did not release the membership lock after a rotation, because the lock's client had only the old root key. Every test passed, but
+one with 40 rotations took 10 s for each. `a_rotation_releases_the_membership_lock` now covers it.
+
 ## What remains
 
 - Nothing orders two files that are signed offline from one list. `pool publish` refuses the second, but a lying lab that was given it can spread it.
