@@ -60,7 +60,13 @@ has neither three verified members nor any four does it connect one more lab. It
 ## A new pool's start
 
 The first version made `jesper dev up` one request interval slower: a node that starts first asks peers that are still down, and waited 400 ms to ask again.
-A member now returns the first request of a peer whose state it lacks.
+A member now returns the first request of a peer whose state it lacks. These are 11 alternating starts of 16 nodes, with test builds on a busy machine:
+
+| Version | Median | Range |
+|---|---|---|
+| Before | 0.41 s | 0.39 to 0.52 s |
+| Every start unverified | 0.78 s | 0.69 to 0.92 s |
+| With the returned request | 0.42 s | 0.39 to 0.55 s |
 
 ## What cannot be prevented
 

@@ -16,8 +16,9 @@ ARCHIVE = Path(__file__).parents[2] / "compatibility/format-2/main.tar.xz"
 
 
 def extract_fixture(pool):
+    """With `--touch`, not even the files' times show that they are copies."""
     shutil.rmtree(pool.directory)
-    subprocess.run(["tar", "--extract", "--file", ARCHIVE, "--directory", pool.root, "pool"], check=True)
+    subprocess.run(["tar", "--extract", "--touch", "--file", ARCHIVE, "--directory", pool.root, "pool"], check=True)
     pool.node_directories = {f"{path.parts[-3]}.{path.name}": path for path in pool.directory.glob("lab-*/nodes/*")}
 
 
