@@ -91,16 +91,16 @@ pub fn read_from_old_disk_and_liar(
     simulation.finish_run()
 }
 
-/// A restored writer and a liar can open one term number twice. The nonce keeps the counters distinct.
+/// A restored writer and three restored replicas can open one term number twice. The nonce keeps the counters distinct.
 pub fn restore_writer_from_backup(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
     simulation.start_lying(replicas[4]);
-    for honest in replicas.chunks_exact(2) {
-        let restored = [writers[0], replicas[4]];
+    let restored = [writers[0], replicas[2], replicas[3], replicas[4]];
+    for &intact in &replicas[..2] {
         restored.into_iter().for_each(|index| simulation.restore_or_create_backup(index));
-        simulation.connect_only(&[writers[0], honest[0], honest[1], replicas[4]]);
+        simulation.connect_only(&[&restored[..], &[intact]].concat());
         simulation.restart_immediately(writers[0])?;
         simulation.try_put()?;
         simulation.allow_lost_writes();

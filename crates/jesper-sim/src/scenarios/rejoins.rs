@@ -621,12 +621,18 @@ pub fn verify_disks_after_unfinished_failover(
 }
 
 /// Four replicas that were down during their retirement start again, and reach only each other.
+/// They report verified logs, as if a fifth member had answered, so that only their retirement can stop them.
 pub fn restart_retired_replicas(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     let retired = &replicas[1..];
     simulation.retire_nodes(retired)?;
     simulation.require_put()?;
     simulation.require_get()?;
     simulation.connect_only(retired);
+    simulation.network.rewrite = Some(Box::new(|packet| {
+        if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::LogState(state))) = &mut packet.payload {
+            state.is_unverified = false;
+        }
+    }));
     for &index in retired {
         simulation.nodes[index].is_destroyed = false;
         simulation.start_node(index)?;
@@ -641,6 +647,7 @@ pub fn restart_retired_replicas(simulation: &mut Simulation, Roles { replicas, .
             "a retired replica answered {response:?}"
         );
     }
+    simulation.network.rewrite = None;
     for &index in retired {
         simulation.crash_node(index, true);
         simulation.nodes[index].is_destroyed = true;
