@@ -1,12 +1,12 @@
 # An owner and one accomplice serve a stale value
 
-**Found** by a model acting as tester, on real processes. **Open.**
+**Found** by a model acting as tester, on real processes. **Fixed** by the [read barrier](../read-barrier.md), which leaves only the fork. The rest of this entry is the earlier, wrong decision to keep the rules.
 
 **Symptom.** The writer and one replica vote that nothing has changed, two honest replicas lag, and the client reaches no honest holder. It gets the old value, and no evidence exists.
 
 **Cause.** Two quorums of four among six members can share only the two liars.
 
-**Attempt.** `model/src/two_liars.rs` checks all eight combinations of four or five receipts, and of promises and votes with or without the owner.
+**Attempt.** An earlier model checked all eight combinations of four or five receipts, and of promises and votes with or without the owner.
 
 | Rules | Result |
 |---|---|
@@ -27,4 +27,4 @@ Restricting group ids does not help either, because an owner with a dozen groups
 
 The two can hide only the owner's own records, which the owner can also overwrite openly.
 
-**Tests.** `test_owner_and_accomplice_serve_stale_value`, which is expected to fail, and the model's test.
+**Tests.** `test_owner_and_accomplice_serve_stale_value`, the scenarios in `two_liars.rs`, and the model's tests.

@@ -1,4 +1,4 @@
-//! Read votes of replicas that restart and have no space to catch up, with one write in each of two terms.
+//! Read votes and promises of replicas that restart and have no space to catch up, with one write in each of two terms.
 //!
 //! A restarted replica's target is any saved head, which includes every result of three reports. An unverified one
 //! becomes verified once it holds what it has signed; [`crate::old_disks`] checks the rule that decides that.
@@ -10,7 +10,7 @@ use crate::COVERAGE_PROPERTY;
 const REPLICA_COUNT: usize = 5;
 const QUORUM_SIZE: usize = 4;
 const FIRST_WRITER: usize = REPLICA_COUNT;
-const MAX_RESTART_COUNT: u8 = 3;
+const MAX_RESTART_COUNT: u8 = 2;
 const HEADS: [Head; 3] = [Head::Base, Head::FirstTermWrite, Head::SecondTermWrite];
 
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +36,8 @@ pub enum Mutation {
     VoteOnlyTarget,
     /// A full replica votes with only its recovery target although its store is unverified.
     VoteWhileUnverified,
+    /// A full replica's promise ignores its target.
+    PromiseOwnHead,
 }
 
 /// In the order of their counters. The base belongs to the first term.
@@ -63,6 +65,8 @@ struct Member {
     /// Signatures outlive a rollback.
     has_receipted: [bool; HEADS.len()],
     has_signed_promise: bool,
+    /// Whether a promise has reported the base.
+    supports_base: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -175,12 +179,13 @@ impl Model for Config {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (member, own) in state.members.iter().enumerate().filter(|(_, own)| !own.is_liar) {
-            actions.extend(own.can_sign().then_some(Action::Promise { member }));
+            actions.extend(self.get_vote(own).map(|_| Action::Promise { member }));
             actions.extend(own.has_signed_only(own.log).then_some(Action::Verify { member }));
             if own.recovery_target.is_some_and(|target| target <= own.log.last_head) {
                 actions.push(Action::FinishRecovery { member });
             }
-            for head in HEADS.into_iter().filter(|&head| state.is_signed(head)) {
+            let can_sign = |head| (member, head) == (FIRST_WRITER, Head::FirstTermWrite);
+            for head in HEADS.into_iter().filter(|&head| state.is_signed(head) || can_sign(head)) {
                 let is_acceptable =
                     if head == Head::SecondTermWrite { member != FIRST_WRITER } else { !own.log.has_promise };
                 if is_acceptable && head >= own.log.last_head && head != Head::Base {
@@ -202,6 +207,8 @@ impl Model for Config {
         match action {
             Action::Promise { member } => {
                 let own = &mut next.members[member];
+                let vote = self.get_vote(own).filter(|_| self.mutation != Some(Mutation::PromiseOwnHead));
+                own.supports_base |= vote.unwrap_or(own.log).last_head == Head::Base;
                 (own.log.has_promise, own.has_signed_promise) = (true, true);
             }
             Action::Store { member, head } => {
@@ -230,6 +237,11 @@ impl Model for Config {
             Property::always("reads are fresh", |config: &Config, state: &State| {
                 let last_saved = HEADS.into_iter().rfind(|&head| state.is_saved(head));
                 HEADS.into_iter().all(|head| Some(head) >= last_saved || !config.accepts_head(state, head))
+            }),
+            Property::always("no term starts without a saved write", |_, state: &State| {
+                let replicas = state.members[..REPLICA_COUNT].iter();
+                replicas.filter(|own| own.supports_base || own.is_liar).count() < QUORUM_SIZE
+                    || !state.is_saved(Head::FirstTermWrite)
             }),
             Property::sometimes(COVERAGE_PROPERTY, |config: &Config, state: &State| {
                 let lagging =

@@ -84,13 +84,14 @@ fn possible_loss_mutations_cause_violations() {
 }
 
 #[test]
-fn votes_of_restarted_full_replicas_keep_reads_fresh() {
+fn votes_and_promises_of_restarted_full_replicas_hide_no_write() {
     use full_replicas::{Config, Faults, Mutation};
     for (faults, mutation) in [
         (Faults::Liar, Mutation::VoteOnlyTarget),
         (Faults::UnmarkedOldDisk, Mutation::VoteOnlyTarget),
         (Faults::TwoMarkedOldDisks, Mutation::VoteWhileUnverified),
         (Faults::LiarAndReportedOldDisk, Mutation::VoteOwnCounter),
+        (Faults::LiarAndReportedOldDisk, Mutation::PromiseOwnHead),
     ] {
         let outcome = check_model(Config { faults, mutation: None }, false);
         assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{faults:?}");

@@ -116,11 +116,9 @@ pub struct LineageRequest {
     pub known_ids: Vec<ShardId>,
 }
 
-/// What the receiver must have to accept.
+/// What the receiver must have to accept, besides enough replicas.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct TakeoverRequest {
-    /// The number of replicas that it must reach.
-    pub min_replica_count: u8,
     /// The limit for its recent log syncs, in microseconds.
     pub max_sync_duration: u64,
     /// Whether it must have space for values.
@@ -165,6 +163,10 @@ pub struct Report {
     pub incarnation: u64,
     pub promised_term: Term,
     pub is_disk_full: bool,
+    pub lacks_barrier_space: bool,
+    /// Whether the sender joins no quorum yet.
+    pub is_catching_up: bool,
+    pub is_writer: bool,
     /// Whether a fork stops the shard on the sender.
     pub is_forked: bool,
     pub last_head: Option<Signed<Head>>,

@@ -44,6 +44,8 @@ pub struct Config {
     pub lie_probability: f64,
     /// Whether a lying lab also passes off honest nodes' statements as its own state.
     pub replays_statements: bool,
+    /// Whether lab 0 joins the lying lab: it lies to other labs' readers and forges term starts, but signs no fork.
+    pub has_colluding_owner: bool,
     pub client_reset_probability: f64,
     /// Labs are assigned to this many sites in turn. Within a site, links between nodes are 30 times as fast.
     pub site_count: Option<usize>,
@@ -85,6 +87,7 @@ impl Config {
             has_mass_loss: false,
             lie_probability: 0.0,
             replays_statements: false,
+            has_colluding_owner: false,
             client_reset_probability: 0.0,
             site_count: None,
             has_declared_sites: false,
@@ -106,7 +109,12 @@ impl Config {
     /// Returns the run of `seed` without a liar, in which any number of disks can be destroyed.
     /// It has no bit flips: one in the last copy of a value would leave the shard without a complete copy.
     pub fn from_mass_loss_seed(seed: u64) -> Self {
-        let mut config = Self { threat: Threat::None, has_mass_loss: true, ..Self::from_seed(seed) };
+        let mut config = Self {
+            threat: Threat::None,
+            has_colluding_owner: false,
+            has_mass_loss: true,
+            ..Self::from_seed(seed)
+        };
         config.faults.retain(|fault| *fault != Fault::BitFlip);
         config.faults.extend([Fault::EmptyDisk, Fault::Split, Fault::DroppedMessageType]);
         config
@@ -159,6 +167,7 @@ impl Config {
             core_count: choose_value(rng, [None, None, Some(1), Some(2)]),
             bytes_per_second: choose_value(rng, [None, None, Some(125_000_000), Some(2_500_000)]),
             large_value_probability: if rng.random_bool(0.125) { 0.05 } else { 0.0 },
+            has_colluding_owner: matches!(threat, Threat::LyingLab(_)) && rng.random_bool(0.4),
             ..Self::new_fault_free(seed)
         }
     }

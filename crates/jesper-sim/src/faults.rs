@@ -89,6 +89,9 @@ impl Simulation {
                     .filter_map(|node| node.liar.as_mut())
                     .for_each(|liar| liar.discards_commits ^= true);
             }
+            Threat::LyingLab(_) if self.config.has_colluding_owner && self.rng.random_bool(0.2) => {
+                self.choose_target().map_or(Ok(()), |target| self.inject_forged_opening(&target))?
+            }
             Threat::LyingOwner => self.inject_owner_fault()?,
             _ if self.config.has_mass_loss && self.rng.random_bool(0.1) => self.destroy_latest_holders()?,
             _ => {}

@@ -214,7 +214,7 @@ impl Simulation {
         targets
     }
 
-    fn choose_target(&mut self) -> Option<Target> {
+    pub fn choose_target(&mut self) -> Option<Target> {
         self.list_targets().choose(&mut self.rng).cloned()
     }
 

@@ -4,6 +4,7 @@
 mod arbitrary;
 mod checkers;
 mod client;
+mod collusion;
 mod config;
 mod connections;
 mod faults;
@@ -55,6 +56,9 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Statistics, Violation> {
     let config =
         if options.has_mass_loss { Config::from_mass_loss_seed(seed) } else { Config::from_seed(seed) };
     run_simulation(config, options, |simulation| {
+        if simulation.config.has_colluding_owner {
+            simulation.start_collusion();
+        }
         simulation.run_fault_phase()?;
         simulation.check_minimal_quorums()?;
         simulation.finish_run()

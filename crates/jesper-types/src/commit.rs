@@ -36,6 +36,11 @@ pub struct Promise {
     pub branch: Vec<Hash>,
 }
 
+/// A promise as formats 1 to 4 signed it, when three of them started a term. No node signs one any more, so only a
+/// stored term start can cite three.
+#[derive(BorshSerialize)]
+pub struct LegacyPromise<'a>(pub &'a Promise);
+
 /// A promise with the log path from its `last_head` to the head that cites it. The path is empty
 /// if that head does not extend `last_head`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -96,6 +101,10 @@ impl Signable for SealPlan {
 }
 
 impl Signable for Promise {
+    const DOMAIN: &'static str = "jesper.promise.2";
+}
+
+impl Signable for LegacyPromise<'_> {
     const DOMAIN: &'static str = "jesper.promise";
 }
 

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.network_faults import CLIENT_GROUP_ID, block_connections, enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
 
@@ -30,7 +28,6 @@ def check_two_liars(is_control):
             return f"expected 'new' or a refusal, got 'old' with exit code 0 in {answers.count((0, 'old'))} of 25 reads"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_owner_and_accomplice_serve_stale_value(is_control):
     violation = check_two_liars(is_control)
     assert not violation, violation

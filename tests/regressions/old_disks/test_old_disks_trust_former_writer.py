@@ -22,12 +22,12 @@ def test_old_disks_trust_former_writer(is_control):
         writer, former_writer, replicas = start_with_second_writer(pool)
         shard, restored = pool.locate_key(ADDRESS)["shard"], replicas[:2]
         # No peer may remember a log position above that of a backup.
-        pool.stop_nodes(set(pool.processes) - {former_writer, *replicas[:3]})
-        partition_nodes(pool, [former_writer], replicas[:3])
+        pool.stop_nodes(set(pool.processes) - {former_writer, *replicas[:4]})
+        partition_nodes(pool, [former_writer, replicas[3]], replicas[:3])
         create_backups(pool, restored)
-        start_campaign(pool, writer, shard, [former_writer])
-        assert wait_for_term_start(pool, writer), "three replicas and the former writer started no term"
-        pool.stop_node(former_writer)
+        start_campaign(pool, writer, shard, [former_writer, replicas[3]])
+        assert wait_for_term_start(pool, writer), "four replicas started no term"
+        pool.stop_nodes([former_writer, replicas[3]])
         pool.save_value(ADDRESS, "new", timeout="60s")
         pool.stop_nodes(pool.processes)
         restore_backups(pool, [] if is_control else restored)

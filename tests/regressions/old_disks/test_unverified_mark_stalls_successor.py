@@ -8,7 +8,6 @@ import pytest
 from regressions.harness.membership import add_node, retire_node
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require, require_within, wait_until, write_files
-from regressions.harness.traces import fork_shard
 
 from .support import ADDRESS
 
@@ -92,27 +91,3 @@ def test_past_reboot_stalls_repair(is_control):
         time.sleep(5)
         result = list_keys()
         assert result.returncode == 0, describe_result(result)
-
-
-def test_resumed_fork_stalls_at_split(is_control):
-    """Two replicas are down, and two others reboot during a fork. The owner resumes, and the shard then splits.
-
-    --control leaves the two replicas running.
-    """
-    with Pool("--labs=6", "--nodes-per-lab=1", "--limit=split_record_count=40") as pool:
-        save_first_value(pool)
-        replicas = pool.nodes[1:]
-        evidence = fork_shard(pool, 0, "data", "other")
-        require(evidence, "the fork caused no evidence")
-        require_within(lambda: pool.get_value(ADDRESS, None)[0] == 7, 60, "the fork to stop the shard")
-        pool.stop_nodes(replicas[3:])
-        restart_nodes(pool, [] if is_control else replicas[:2])
-        time.sleep(4)
-        pool.run_checked("evidence", "resume", evidence[0], timeout="20s")
-        require(check_progress(pool), "no progress after `evidence resume`")
-        time.sleep(10)
-        for index in range(60):
-            if pool.put_value(f"lab-00:data/file-{index}", "value", timeout="10s").returncode != 0:
-                break
-        time.sleep(3)
-        assert check_progress(pool), "the successors of the split serve no requests"

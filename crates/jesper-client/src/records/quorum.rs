@@ -9,7 +9,8 @@ use jesper_types::{
 /// Returns the lowest counter that a certified head needs to be fresh, or `None` without enough votes.
 ///
 /// Four replicas must report nothing newer than the head. `signer_vote`, the vote of the node that
-/// signed the head, replaces one of them only if none of the four has promised a later term.
+/// signed the head, replaces one of them only if none of the four has promised a later term. For a reader of another
+/// lab, a read barrier has proved that vote.
 pub(super) fn compute_required_counter(
     replica_votes: &[Option<Freshness>; REPLICA_COUNT],
     signer_vote: Option<Freshness>,

@@ -153,20 +153,8 @@ impl LocalShard {
     }
 
     fn finish_quorum_check(&mut self, context: &mut Context, started_at: Timestamp) {
-        let has_answered =
-            |member: &Member| *member == context.me || self.get_report_since(member, started_at).is_some();
-        let replicas = &self.descriptor().replicas;
         let signer = self.get_quorum_head(context).map(|head| head.signer);
-        let answer_count = replicas.iter().chain(&signer).filter(|member| has_answered(member)).count();
-        let have_all_answered = replicas.iter().chain(&signer).all(|member| {
-            has_answered(member)
-                || is_permanently_removed(context, member)
-                || self.is_overdue_writer(context, member)
-        });
-        if answer_count < QUORUM_SIZE && !have_all_answered && is_enforced(Rule::FourPromises) {
-            return;
-        }
-        if self.awaits_index(context) {
+        if !self.can_expect_promises(context, started_at, signer) || self.awaits_index(context) {
             return;
         }
         // A candidate with a hung disk would depose the writer and never get its own promise.
@@ -191,6 +179,24 @@ impl LocalShard {
         self.handle_prepare(context, context.me, term);
         let nodes = self.list_peers(context).into_iter().chain(signer.map(|member| member.node)).collect();
         self.send_prepares(context, nodes);
+    }
+
+    /// Returns whether the reports since `started_at` show enough members that can promise. With fewer, a `Prepare` would
+    /// stop the running writer and start no other.
+    fn can_expect_promises(&self, context: &Context, started_at: Timestamp, signer: Option<Member>) -> bool {
+        let find_report = |member: &Member| self.get_report_since(member, started_at);
+        let can_promise =
+            |replica: &Member| find_report(replica).is_some_and(|report| !report.is_catching_up);
+        let remaining = Vec::from_iter(self.list_remaining_replicas(context));
+        let required_count = self.count_required_promises(context).min(remaining.len());
+        let is_excused = |signer: &Member| {
+            *signer == context.me
+                || is_permanently_removed(context, signer)
+                || self.is_overdue_writer(context, signer)
+        };
+        remaining.iter().filter(|replica| can_promise(replica)).count() >= required_count
+            && (remaining.len() >= QUORUM_SIZE
+                || signer.is_none_or(|signer| is_excused(&signer) || find_report(&signer).is_some()))
     }
 
     /// Returns whether a failed fetch has left this candidate without the index while the writer may still be serving.
@@ -255,13 +261,14 @@ impl LocalShard {
             |promise: &&Signed<Promise>| self.descriptor().find_replica_index(&promise.member).is_some();
         let mut promises = self.list_covered_promises(context, election);
         let required_count = if is_enforced(Rule::FourPromises) { QUORUM_SIZE } else { REPLICA_MAJORITY };
+        // Three remaining replicas can share only a liar with the holders of a saved write, but its writer holds it too.
         if promises.iter().copied().filter(is_replica).count() < required_count {
             remove_contested_promises(&mut promises, self.get_last_term(context), |_| false);
             let signer = self.get_state(context).last_head()?.signer;
             promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerPromise))?;
         }
         promises.retain(is_replica);
-        if !self.permits_term_start(&self.describe_adoption(context, &promises)) {
+        if !self.permits_term_start(context, &self.describe_adoption(context, &promises), false) {
             return None;
         }
         let (adopted, promises) = self.cite_promises(context, &promises);

@@ -242,6 +242,7 @@ impl LocalShard {
         ancestor_state::delete_ancestor_states(context, id);
         context.ledger.delete_metadata(&promise_state::get_metadata_key(id));
         context.ledger.delete_metadata(&rejoin::get_metadata_key(id));
+        context.ledger.delete_metadata(&rejoin::get_early_promise_key(id));
     }
 
     /// `awaits_sync` says that a receipt for this shard waits for the disk.

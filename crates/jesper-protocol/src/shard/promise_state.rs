@@ -70,13 +70,13 @@ impl LocalShard {
     }
 
     pub(super) fn handle_prepare(&mut self, context: &mut Context, candidate: Member, term: Term) {
-        if self.can_join_quorum(context)
-            && self.admits_candidate(context, &candidate)
-            && !self.is_stopped_term(context, term)
-        {
+        let can_join = self.can_join_quorum(context);
+        let early_head = if can_join { None } else { self.prepare_early_promise(context, term) };
+        let can_promise = can_join || early_head.is_some();
+        if can_promise && self.admits_candidate(context, &candidate) && !self.is_stopped_term(context, term) {
             self.raise_promise(context, candidate, term);
         }
-        if !self.can_join_quorum(context) || self.promise_state.current != Some((candidate, term)) {
+        if !can_promise || self.promise_state.current != Some((candidate, term)) {
             return self.send_report(context, candidate.node);
         }
         if self.find_stopping_fork(context).is_some() {
@@ -88,7 +88,7 @@ impl LocalShard {
             term,
             candidate,
             member: context.me,
-            last_head: self.get_quorum_head(context).cloned(),
+            last_head: early_head.or_else(|| self.get_quorum_head(context).cloned()),
             earlier_terms: self.promise_state.earlier.clone(),
             branch: self.list_branch_hashes(context),
         };

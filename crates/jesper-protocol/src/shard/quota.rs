@@ -93,6 +93,14 @@ impl LocalShard {
         if self.counts_as_term(context, commit) && !context.owner_loads.admits_term(&owner, context.now) {
             return Err(Rejection::DiskFull);
         }
+        // The writer signs no further barrier once it has this replica's report.
+        if matches!(commit.body, CommitBody::ReadBarrier(_))
+            && !context.ledger.has_barrier_space()
+            && !self.disk_space.may_use_reserve
+            && !self.is_owner(context)
+        {
+            return Err(Rejection::DiskFull);
+        }
         let has_space =
             mutations.is_empty() || self.disk_space.admit_commit(context, commit.count_bytes() as u64);
         // A commit that another replica has accepted may be saved.

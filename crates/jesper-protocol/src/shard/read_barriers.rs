@@ -2,7 +2,7 @@
 //! its vote at the certified head. This state lives in memory and ends with the term.
 //!
 //! A barrier changes no key and is not charged, but its head's hash stays in every member's log. Readers can therefore
-//! cause only a bounded number of them, except while the writer itself finds two replicas down.
+//! cause only a bounded number of them, except while the writer itself finds a replica down.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,19 +10,23 @@ use std::{
 };
 
 use jesper_tree::log::MerkleLog;
-use jesper_types::{wire::*, *};
+use jesper_types::{
+    fault_injection::{Rule, is_enforced},
+    wire::*,
+    *,
+};
 
 use super::{LocalShard, validation::REPLICA_MAJORITY};
-use crate::{MILLISECOND, context::Context};
+use crate::{MILLISECOND, context::Context, timer::has_elapsed};
 
 /// The unanswered requests of one lab in one shard.
 const MAX_REQUESTS_PER_LAB: usize = 2048;
 /// Leaves most of the writer's pipeline to writes.
 const MAX_BARRIERS_IN_FLIGHT: usize = 4;
 const MIN_INTERVAL: u64 = 10 * MILLISECOND;
-/// A commit takes space until the next checkpoint, and a full member needs its reserve for removals.
-const FULL_DISK_INTERVAL: u64 = 500 * MILLISECOND;
-/// While four replicas are up, a lab gets this many barriers per term, and one more for each update that the owner pays for.
+/// Applies to labs past their budgets, and while a member's disk is full: a commit takes space until the next checkpoint.
+const SLOW_INTERVAL: u64 = 500 * MILLISECOND;
+/// A lab's budget is this many barriers per term, and one more for each update, which the owner's quota pays for.
 const BASE_BARRIER_COUNT: u64 = 1024;
 /// The work of a request's two proofs, which is charged when it arrives.
 const REQUEST_WORK_US: u64 = 20;
@@ -35,6 +39,8 @@ pub(super) struct ReadBarriers {
     request_counts: BTreeMap<LabId, usize>,
     /// Per lab, the barriers that it has joined while four replicas were up.
     barrier_counts: BTreeMap<LabId, u64>,
+    /// Whether a lab within its budget is among those in `waiting`.
+    is_urgent: bool,
     staged_at: Timestamp,
     /// A write has taken the group's tick from the waiting requests, so they wait for no other.
     has_missed_tick: bool,
@@ -100,15 +106,17 @@ impl LocalShard {
             return Err(Refusal::NotWriter { hint: None });
         }
         self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
+        self.check_barrier_members(context)?;
         let replica_count = self.count_available_replicas(context);
-        if replica_count < REPLICA_MAJORITY {
-            return Err(Refusal::Unavailable(self.describe_missing_quorum(context)));
-        }
         let writer = self.role.as_writer_mut().expect("the role was checked");
         let (barriers, max_count) = (&mut writer.read_barriers, BASE_BARRIER_COUNT + writer.update_count);
-        if replica_count >= QUORUM_SIZE && barriers.barrier_counts.get(&request.lab) >= Some(&max_count) {
+        let is_over_budget = replica_count >= QUORUM_SIZE
+            && barriers.barrier_counts.get(&request.lab) >= Some(&max_count)
+            && is_enforced(Rule::LimitBarriers);
+        // With four replicas up, one of them may refuse its vote to this lab only.
+        if is_over_budget && replica_count == REPLICA_COUNT {
             return Err(Refusal::Unavailable(format!(
-                "the lab has used its {max_count} read barriers, and the writer reaches {replica_count} replicas"
+                "the lab has used its {max_count} read barriers, and the writer reaches all replicas"
             )));
         }
         let request_count = barriers.request_counts.entry(request.lab).or_default();
@@ -116,9 +124,30 @@ impl LocalShard {
             return Err(Refusal::Overloaded { retry_after_ms: 100 });
         }
         *request_count += 1;
+        barriers.is_urgent = !is_over_budget || barriers.is_urgent && !barriers.waiting.is_empty();
         barriers.waiting.push(request);
         context.work_shares.add_work(REQUEST_WORK_US);
         Ok(())
+    }
+
+    /// Fails unless this node and three replicas can store a barrier. One that stays uncertified would block removals.
+    fn check_barrier_members(&mut self, context: &mut Context) -> Result<(), Refusal> {
+        if self.count_available_replicas(context) < REPLICA_MAJORITY {
+            return Err(Refusal::Unavailable(self.describe_missing_quorum(context)));
+        }
+        let has_space = |replica: &Member| {
+            !context.is_down(&replica.node)
+                && self.get_report(replica).is_none_or(|report| !report.lacks_barrier_space)
+        };
+        if context.ledger.has_barrier_space()
+            && self.list_remaining_replicas(context).filter(has_space).count() >= REPLICA_MAJORITY
+        {
+            return Ok(());
+        }
+        if !self.has_probed_within(context, SLOW_INTERVAL) {
+            self.probe_members(context);
+        }
+        Err(Refusal::DiskFull)
     }
 
     /// Returns when the waiting requests may be committed.
@@ -129,9 +158,8 @@ impl LocalShard {
         }
         let is_full = |replica: &Member| self.has_full_disk(replica) && !context.is_down(&replica.node);
         let has_full_member = !context.ledger.has_space(1) || self.descriptor().replicas.iter().any(is_full);
-        let interval = if has_full_member { FULL_DISK_INTERVAL } else { MIN_INTERVAL };
-        let is_due = context.has_elapsed(barriers.staged_at, interval);
-        let earliest = if is_due { context.now } else { barriers.staged_at + interval };
+        let interval = if has_full_member || !barriers.is_urgent { SLOW_INTERVAL } else { MIN_INTERVAL };
+        let earliest = context.now.max(barriers.staged_at + interval);
         Some(if barriers.has_missed_tick { earliest } else { earliest.max(self.get_tick_time(context)) })
     }
 
@@ -183,16 +211,16 @@ impl LocalShard {
         }
     }
 
-    /// Refuses the requests that have waited as long as a write may.
+    /// Refuses the requests that have waited for their turn, and then as long as a write may.
     pub(super) fn expire_barrier_requests(&mut self, context: &mut Context) {
         let is_idle = |barriers: &ReadBarriers| barriers.waiting.is_empty() && barriers.in_flight.is_empty();
         if self.role.as_writer().is_none_or(|writer| is_idle(&writer.read_barriers)) {
             return;
         }
-        let (now, timeout) = (context.now, self.get_write_timeout(context));
+        let (now, timeout) = (context.now, self.get_write_timeout(context) + SLOW_INTERVAL);
         let refusal = Refusal::Unavailable(self.describe_missing_quorum(context));
         if let Some(writer) = self.role.as_writer_mut() {
-            let has_expired = |request: &BarrierRequest| now.abs_diff(request.received_at) >= timeout;
+            let has_expired = |request: &BarrierRequest| has_elapsed(now, request.received_at, timeout);
             writer.read_barriers.refuse_requests(context, &refusal, has_expired);
         }
     }

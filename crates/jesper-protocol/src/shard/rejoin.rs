@@ -38,7 +38,7 @@ pub(crate) struct Rejoin {
     is_learner: bool,
     log_states: BTreeMap<NodeId, LogState>,
     /// The lowest last counter that would verify the log, with the promise that it would restore. It stays valid,
-    /// because an unverified replica signs nothing.
+    /// because an unverified replica signs no receipt.
     verification_target: Option<(Counter, Term)>,
     /// On a learner: per replica, the last counter in its first state as a verified member.
     verified_counters: BTreeMap<NodeId, Option<Counter>>,
@@ -101,6 +101,9 @@ impl Rejoin {
         if !self.is_copy_erased {
             context.ledger.delete_metadata(&get_metadata_key(id));
         }
+        if !is_unverified {
+            context.ledger.delete_metadata(&get_early_promise_key(id));
+        }
     }
 
     fn is_marked(&self) -> bool {
@@ -133,6 +136,34 @@ impl LocalShard {
             counter = counter.max(self.find_blocked_recovery_target(context)?);
         }
         Some((counter, term.max(counter.term)))
+    }
+
+    /// Lets a replica with a [`Self::find_min_vote`] promise `term` as if it had caught up. Otherwise two full replicas
+    /// would prevent the term that purges their values. Returns the head to report, which covers all its receipts.
+    pub(super) fn prepare_early_promise(
+        &mut self,
+        context: &mut Context,
+        term: Term,
+    ) -> Option<Signed<Head>> {
+        let (min_counter, _) = self
+            .find_min_vote(context)
+            .filter(|(_, min_term)| *min_term <= term && self.list_branch_hashes(context).is_empty())?;
+        let own = self.get_quorum_head(context);
+        let min_counter = min_counter.max(own.map(|head| head.counter).unwrap_or_default());
+        let reports = self.descriptor().replicas.iter().filter_map(|replica| self.get_report(replica));
+        let reported = reports.filter_map(|report| report.last_head.as_ref()).filter(|head| {
+            Some(*head) == self.shard.base()
+                || head.shard == self.shard.id
+                    && head.verify_signer(self.descriptor(), &context.membership, &context.verifier).is_ok()
+        });
+        let heads =
+            reported.chain(own).filter(|head| head.counter >= min_counter && head.counter.term < term);
+        let head = heads.min_by_key(|head| head.counter)?.clone();
+        if self.rejoin.is_log_unverified {
+            context.ledger.put_metadata(&get_early_promise_key(&self.shard.id), Vec::new());
+            self.restore_promise(context);
+        }
+        Some(head)
     }
 
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
@@ -356,11 +387,12 @@ impl LocalShard {
     }
 
     /// A replica has receipted no commit of an earlier term since the promise that its disk holds. A node of the owner
-    /// also promises while it is unverified.
+    /// also promises while it is unverified, and so does a full replica.
     fn covers_log(&self, context: &Context, last_counter: Option<Counter>, state: &LogState) -> bool {
         state.last_counter <= last_counter
             || !self.is_owner(context)
                 && state.last_counter.is_some_and(|counter| counter.term < self.promise_state.term())
+                && context.ledger.get_metadata(&get_early_promise_key(&self.shard.id)).is_none()
     }
 
     /// Returns whether a log up to `last_counter` covers that of a member which still holds each write that this one
@@ -453,4 +485,9 @@ impl LocalShard {
 
 pub(super) fn get_metadata_key(id: &ShardId) -> Vec<u8> {
     [b"unverified/".as_slice(), &id.0].concat()
+}
+
+/// The entry exists while the stored promise may be later than the verification of the log.
+pub(super) fn get_early_promise_key(id: &ShardId) -> Vec<u8> {
+    [b"early-promise/".as_slice(), &id.0].concat()
 }

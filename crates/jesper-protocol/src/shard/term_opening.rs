@@ -31,6 +31,7 @@ impl<'a> Adoption<'a> {
                 .last_head
                 .as_ref()
                 .is_none_or(|head| Some(head.counter.term) < adopted_term || is_ancestor(*index, head))
+                || !is_enforced(Rule::AdoptHighestHead)
         });
         Self { adopted, supporters: supporters.map(|(_, promise)| promise.member).collect(), promises }
     }
@@ -44,9 +45,7 @@ impl LocalShard {
         promises: &[&'a Signed<Promise>],
     ) -> Adoption<'a> {
         let adopted = self.get_state(context).last_head().map(|head| &head.payload);
-        let is_ancestor =
-            |_, head: &Head| self.has_head(context, head) || !is_enforced(Rule::AdoptHighestHead);
-        Adoption::new(adopted, promises.to_vec(), is_ancestor)
+        Adoption::new(adopted, promises.to_vec(), |_, head| self.has_head(context, head))
     }
 
     /// Returns this node's last head and `promises`, with their log paths to the next head.
@@ -72,9 +71,28 @@ impl LocalShard {
         (adopted, promises.iter().map(cite_promise).collect())
     }
 
-    pub(super) fn permits_term_start(&self, Adoption { adopted, promises, supporters }: &Adoption) -> bool {
+    /// Returns the number of replicas that a term start needs: four, or all three if two are permanently removed.
+    ///
+    /// Three of five can share only the owner's accomplice with the holders of a saved write.
+    pub(super) fn count_required_promises(&self, context: &Context) -> usize {
+        let max_count = if is_enforced(Rule::FourPromises) { QUORUM_SIZE } else { REPLICA_MAJORITY };
+        self.list_remaining_replicas(context).count().clamp(REPLICA_MAJORITY, max_count)
+    }
+
+    /// With `has_legacy_promises`, the term start is from a release in which any three replicas sufficed.
+    pub(super) fn permits_term_start(
+        &self,
+        context: &Context,
+        Adoption { adopted, promises, supporters }: &Adoption,
+        has_legacy_promises: bool,
+    ) -> bool {
+        let suffices_with_three = has_legacy_promises
+            || self.list_remaining_replicas(context).all(|replica| supporters.contains(&replica))
+            || !is_enforced(Rule::FourSupporters)
+            || !is_enforced(Rule::FourPromises);
+        let required_count = if suffices_with_three { REPLICA_MAJORITY } else { QUORUM_SIZE };
         !self.is_below_base(adopted.map(|head| head.counter))
-            && (supporters.len() >= REPLICA_MAJORITY
+            && (supporters.len() >= required_count
                 || promises.len() == REPLICA_COUNT && is_resumable_head(*adopted, promises))
     }
 
@@ -104,9 +122,12 @@ impl LocalShard {
         let opening = commit.body.get_term_opening().filter(|(_, promises)| promises.len() <= REPLICA_COUNT);
         let (adopted, cited) = opening.ok_or(VerifyError::InvalidTermStart("the commit opens no term"))?;
         let promises = Vec::from_iter(cited.iter().map(|cited| &cited.promise));
+        let has_legacy_promises = promises
+            .first()
+            .is_some_and(|promise| context.verifier.verify(&promise.member.node.key, promise).is_err());
         let indexes: BTreeSet<_> = promises
             .iter()
-            .map(|promise| self.verify_promise(context, head, promise))
+            .map(|promise| self.verify_promise(context, head, promise, has_legacy_promises))
             .collect::<Result<_, _>>()?;
         match adopted {
             Some(adopted) if adopted.head.counter.sequence.checked_add(1) == Some(head.counter.sequence) => {
@@ -126,7 +147,7 @@ impl LocalShard {
             ));
         }
         let is_permitted = match commit.body.get_forced_start() {
-            None => self.permits_term_start(&adoption),
+            None => self.permits_term_start(context, &adoption, has_legacy_promises),
             Some(forced) => {
                 let remaining =
                     forced.list_remaining(self.descriptor(), &context.membership, &context.verifier);
@@ -164,14 +185,22 @@ impl LocalShard {
         context: &Context,
         head: &Head,
         promise: &Signed<Promise>,
+        is_legacy: bool,
     ) -> Result<u8, VerifyError> {
         if (promise.shard, promise.term, promise.candidate) != (self.shard.id, head.counter.term, head.signer)
         {
             return Err(VerifyError::InvalidTermStart("a promise is for another shard, term or candidate"));
         }
-        context.verifier.verify(&promise.member.node.key, promise)?;
+        match is_legacy {
+            true => verify_legacy_promise(context, promise)?,
+            false => context.verifier.verify(&promise.member.node.key, promise)?,
+        }
         self.descriptor()
             .find_replica_index(&promise.member)
             .ok_or(VerifyError::InvalidTermStart("a promise is not from a replica"))
     }
+}
+
+fn verify_legacy_promise(context: &Context, promise: &Signed<Promise>) -> Result<(), VerifyError> {
+    context.verifier.verify_detached(&promise.member.node.key, &LegacyPromise(promise), &promise.signature)
 }

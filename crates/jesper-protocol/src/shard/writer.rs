@@ -91,9 +91,12 @@ impl Writer {
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
-        self.pipeline
-            .front()
-            .is_some_and(|pending| context.has_elapsed(pending.signed_at, RETRANSMIT_INTERVAL))
+        self.has_waited_for_certificate(context, RETRANSMIT_INTERVAL)
+    }
+
+    /// Returns whether the oldest commit in flight was signed at least `duration` ago.
+    pub fn has_waited_for_certificate(&self, context: &Context, duration: u64) -> bool {
+        self.pipeline.front().is_some_and(|pending| context.has_elapsed(pending.signed_at, duration))
     }
 
     /// Returns the index of the last commit that has enough receipts.

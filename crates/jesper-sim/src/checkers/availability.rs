@@ -29,42 +29,64 @@ struct MemberState {
 }
 
 impl Simulation {
-    /// Requires lab 0's writes and reads to succeed with four replicas and one of its nodes, or with three replicas and
-    /// all of its nodes. Only a replica that cannot verify its log among those may need a fifth member, and only once.
+    /// Requires lab 0's writes, and another lab's reads, to succeed with four replicas and one node of lab 0. Only a replica
+    /// that cannot verify its log among those may need a fifth member, and only once. In half of the runs, that node
+    /// must then continue with three replicas, although its lab's other nodes return.
     pub fn check_minimal_quorums(&mut self) -> CheckResult {
         if self.config.threat != Threat::None || self.nodes.iter().any(|node| node.has_lost_data) {
             return Ok(());
         }
         let owner = self.pool.labs[0].id;
-        // A lab's first term needs four replicas, because no node has the owner's promise yet.
-        let has_term =
-            self.history.iter().any(|call| call.owner == owner && call.get_certified_head().is_some());
-        let lab_count = self.rng.random_range(1..=1 + usize::from(has_term));
-        let isolated_labs = (1..self.pool.labs.len()).choose_multiple(&mut self.rng, lab_count);
+        let isolated_labs = (1..self.pool.labs.len()).choose_multiple(&mut self.rng, 2);
         let is_active = |node: &NodeId| node.lab == owner && self.membership.is_active(node);
         let writers = (0..self.nodes.len()).filter(|&index| is_active(&self.nodes[index].id));
         let writer = writers.choose(&mut self.rng).expect("a drained node is replaced in its lab");
         let list_nodes_outside = |simulation: &Self, labs: &[usize]| {
             Vec::from_iter((0..simulation.nodes.len()).filter(|&index| match simulation.nodes[index].lab {
-                0 => index == writer || lab_count == 2,
+                0 => index == writer || labs.len() == 2,
                 lab => !labs.contains(&lab),
             }))
         };
-        let connected = list_nodes_outside(self, &isolated_labs);
+        let connected = list_nodes_outside(self, &isolated_labs[..1]);
         self.heal_faults()?;
         self.connect_only(&connected);
         self.publish_membership(writer);
         self.statistics.increment("runs with minimal quorums");
-        let Err(violation) = self.require_progress() else { return Ok(()) };
-        if violation.property != Property::Convergence || !self.needs_fifth_member(&connected)? {
-            return Err(violation);
+        if let Err(violation) = self.require_progress() {
+            if violation.property != Property::Convergence || !self.needs_fifth_member(&connected)? {
+                return Err(violation);
+            }
+            self.statistics.increment("runs that need a fifth member");
+            self.connect_only(&list_nodes_outside(self, &[]));
+            self.require_progress()?;
+            self.run_for(FIFTH_MEMBER_DURATION)?;
+            self.connect_only(&connected);
+            self.require_progress()?;
         }
-        self.statistics.increment("runs that need a fifth member");
-        self.connect_only(&list_nodes_outside(self, &isolated_labs[1..]));
-        self.require_progress()?;
-        self.run_for(FIFTH_MEMBER_DURATION)?;
-        self.connect_only(&connected);
+        if self.rng.random() || self.has_unfinished_failover(&connected)? {
+            return Ok(());
+        }
+        self.statistics.increment("runs with three replicas");
+        self.connect_only(&list_nodes_outside(self, &isolated_labs));
         self.require_progress()
+    }
+
+    /// Returns whether a replica of lab 0 among `connected` has promised a term that has not started.
+    fn has_unfinished_failover(&mut self, connected: &[usize]) -> CheckResult<bool> {
+        let directory = self.merge_directories()?;
+        for shard in Vec::from_iter(directory.list_shards(&self.pool.labs[0].id, &KeyRange::full())) {
+            let states =
+                self.query_member_states(&shard, self.list_replicas(&shard, connected)[0], connected)?;
+            if states.values().any(|state| !state.candidates.is_empty()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn list_replicas(&self, shard: &Shard, connected: &[usize]) -> Vec<usize> {
+        let indexes = shard.descriptor.replicas.iter().map(|replica| self.node_indexes[&replica.node]);
+        indexes.filter(|index| connected.contains(index)).collect()
     }
 
     fn require_progress(&mut self) -> CheckResult {
@@ -76,10 +98,7 @@ impl Simulation {
     fn needs_fifth_member(&mut self, connected: &[usize]) -> CheckResult<bool> {
         let directory = self.merge_directories()?;
         for shard in Vec::from_iter(directory.list_shards(&self.pool.labs[0].id, &KeyRange::full())) {
-            let mut replicas = Vec::from_iter(
-                shard.descriptor.replicas.iter().map(|replica| self.node_indexes[&replica.node]),
-            );
-            replicas.retain(|index| connected.contains(index));
+            let replicas = self.list_replicas(&shard, connected);
             let states = self.query_member_states(&shard, replicas[0], connected)?;
             if replicas.iter().any(|&index| self.lacks_members(&shard, index, &replicas, &states)) {
                 return Ok(true);

@@ -48,7 +48,7 @@ impl Simulation {
                     ledger.get_head_hash(shard, head.counter.sequence) == Some(head.compute_hash())
                 });
                 ensure!(
-                    self.nodes[index].has_lost_data || has_head,
+                    self.nodes[index].has_lost_data || self.nodes[index].has_lied || has_head,
                     Durability,
                     "Node({index}) dropped the saved head {:?}",
                     head.counter

@@ -1,8 +1,10 @@
 //! Scenarios for a replica that lags because its disk is full.
 
+use std::{cell::Cell, rc::Rc};
+
 use jesper_protocol::message::{FetchReply, PeerMessage, ShardMessage};
 use jesper_types::{
-    KeyRange, Operation,
+    KeyRange, Operation, Term,
     wire::{Request, Response},
 };
 
@@ -27,10 +29,9 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     write_other_shard_after_erasure,
     grow_shard_after_erasure,
     write_past_full_replica,
+    fail_over_with_two_restarted_full_replicas,
+    promise_from_old_full_disk,
 ];
-
-pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
-    list_scenarios![fail_over_with_two_restarted_full_replicas,];
 
 const PURGED_VALUE: [u8; 4000] = [0xa7; 4000];
 
@@ -223,12 +224,58 @@ pub fn write_past_full_replica(simulation: &mut Simulation, Roles { replicas, ..
     simulation.finish_run()
 }
 
-/// A restarted full replica signs no promise, so two of them leave too few members to replace a failed writer.
+/// A term needs four promises, so one of the two must promise although it cannot catch up.
 pub fn fail_over_with_two_restarted_full_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     fill_replicas(simulation, &roles.replicas[..2])?;
     roles.replicas[..2].iter().try_for_each(|&index| restart_process(simulation, index))?;
     simulation.crash_node(roles.writers[0], true);
     simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// A replica returns from a backup on a full disk, without writes that it has receipted. Its promise must cover them,
+/// and must not verify its log, also after a further restart.
+pub fn promise_from_old_full_disk(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let index = replicas[0];
+    let disk = simulation.nodes[index].disk.copy_disk();
+    // No peer may remember a later log position, which would expose the backup.
+    simulation.network.filter =
+        Some(Box::new(|packet| matches!(packet.payload, Payload::Peer(PeerMessage::Position { .. }))));
+    simulation.block_links(&[Endpoint::Node(index)], &[Endpoint::Node(writers[0])]);
+    (0..60).try_for_each(|_| put_value(simulation, PURGED_VALUE.to_vec()))?;
+    let counter = simulation.require_put()?.get_certified_head().expect("the put is saved").counter;
+    simulation.run_for(12 * SECOND)?;
+    simulation.heal_network();
+    [index, writers[0]].into_iter().for_each(|index| simulation.crash_node(index, false));
+    disk.set_capacity(disk.get_used_bytes() + 50_000);
+    simulation.nodes[index].disk = disk;
+    simulation.nodes[index].has_old_disk = true;
+    simulation.drop_messages_to(&writers, |message| matches!(message, PeerMessage::Shard(..)));
+    let (shard, term) = (get_first_shard(simulation), Term { number: counter.term.number + 1, nonce: 0 });
+    for _ in 0..2 {
+        restart_process(simulation, index)?;
+        simulation.run_for(8 * SECOND)?;
+        let promised = Rc::new(Cell::new(None));
+        let captured = promised.clone();
+        simulation.network.diversion = Some(Box::new(move |packet| {
+            let Payload::Peer(PeerMessage::Shard(_, ShardMessage::Promise(promise))) = &packet.payload else {
+                return false;
+            };
+            captured.set(promise.get_last_counter());
+            true
+        }));
+        let prepare = ShardMessage::Prepare { term, incarnation: 0 };
+        simulation.send_peer_message(writers[1], index, PeerMessage::Shard(shard, prepare));
+        simulation.run_for(2 * SECOND)?;
+        ensure!(promised.get() >= Some(counter), Durability, "the promise reports {:?}", promised.get());
+        let range = KeyRange::point(create_key(0).as_bytes());
+        let response = simulation.call_node(index, Request::Freshness { shard, range })?;
+        let covers_write = matches!(&response, Some(Response::Freshness(vote)) if vote.counter >= counter);
+        ensure!(covers_write, Linearizability, "expected a vote of at least {counter:?}, got {response:?}");
+    }
     simulation.finish_run()
 }
 

@@ -183,6 +183,8 @@ pub fn pin_purged_values_with_slow_transfer(simulation: &mut Simulation, roles: 
     writer.owner.send_message(simulation, roles.replicas[0], ShardMessage::Fetch(request));
     let mut max_disk_bytes = 0;
     for round in 0..80 {
+        // Nodes measure loads at whole seconds, and one uncertified commit alone would exceed this small limit.
+        simulation.run_for(SECOND - (simulation.scheduler.now + SECOND / 2) % SECOND)?;
         let message = ShardMessage::FetchMore { id: 0, page_index: round / 8 };
         writer.owner.send_message(simulation, roles.replicas[0], message);
         let mutations = [put.clone(), Operation::Purge].map(|operation| Mutation {
@@ -192,7 +194,7 @@ pub fn pin_purged_values_with_slow_transfer(simulation: &mut Simulation, roles: 
         });
         let is_accepted = writer.append_certified(simulation, CommitBody::Write(mutations.into()))?;
         ensure!(is_accepted, Convergence, "a slow transfer blocks the owner's writes");
-        simulation.run_for(SECOND)?;
+        simulation.run_for(SECOND * 3 / 4)?;
         let ledger = simulation.get_core(roles.replicas[0]).expect("the replica runs").ledger();
         max_disk_bytes = max_disk_bytes.max(ledger.disk_bytes());
     }

@@ -44,7 +44,7 @@ pub fn restart_signer_in_successor(
     simulation.try_put()?;
     simulation.nodes[writers[0]].disk_stalled_until = 0;
     simulation.restart_immediately(writers[0])?;
-    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
+    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3], replicas[4]]);
     simulation.require_put()?;
     simulation.finish_run()
 }

@@ -52,7 +52,6 @@ fn scenarios_of_open_bugs_fail() {
     for scenario in &*OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
             "replace_lying_learner" => Property::Convergence,
-            "fail_over_with_two_restarted_full_replicas" => Property::Convergence,
             name => panic!("{name} has no expected violation"),
         };
         let mut violations = (0..SEED_COUNT).filter_map(|seed| scenario.run(seed, Options::default()).err());
@@ -125,7 +124,11 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::FourPromises | Rule::AdoptHighestHead => {
             (Some("hide_write_from_three_replicas"), Property::Durability)
         }
-        Rule::OwnerPromise => (Some("use_deposed_writer"), Property::Durability),
+        Rule::FourSupporters => (Some("hide_write_with_new_term"), Property::Linearizability),
+        Rule::OwnerPromise => (Some("hide_write_from_remaining_replicas"), Property::Durability),
+        Rule::ReadBarrier => (Some("hide_write_with_uncertified_barrier"), Property::Linearizability),
+        Rule::VerifyBarrierNonce => (Some("hide_write_with_old_barrier"), Property::Linearizability),
+        Rule::LimitBarriers => (Some("flood_with_barrier_requests"), Property::Isolation),
         Rule::OwnerReadVote => (Some("use_deposed_writer"), Property::Linearizability),
         Rule::ValidateTermStart | Rule::DeduplicateRequests | Rule::VerifyHeadSignature => {
             (None, Property::Authenticity)
@@ -142,7 +145,6 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
             (Some("read_from_old_disk_and_liar"), Property::Linearizability)
         }
         Rule::VerifyOldLog => (Some("restore_two_replicas"), Property::Durability),
-        Rule::ConfirmOwnerPromise => (Some("restore_former_writer_during_campaign"), Property::Durability),
         Rule::ConfirmLateReceipts => (Some("restore_replica_before_last_receipt"), Property::Durability),
         Rule::ExcludeRetirement => (Some("restart_retired_replicas"), Property::Linearizability),
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),

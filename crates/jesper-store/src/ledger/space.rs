@@ -70,6 +70,15 @@ impl Ledger {
         self.is_within_reserve_limit(byte_count) && self.can_become_durable(byte_count)
     }
 
+    /// Returns whether a read barrier may be stored. Barriers ignore the disk limit, because checkpoints free them, and
+    /// take up to half of `min_free_bytes`, but none of the space that removals need.
+    pub fn has_barrier_space(&self) -> bool {
+        let removal_bytes = self.count_removal_bytes().1.saturating_sub(self.unreserved_bytes);
+        self.log.has_free_bytes(
+            removal_bytes + self.get_min_checkpoint_space() + self.log.config().min_free_bytes / 2,
+        )
+    }
+
     /// Returns whether an import that frees at least as much as it adds may store `byte_count` more bytes. It may use
     /// the space of the tombstones and of the reserve, but not that of the checkpoint which then frees its garbage.
     pub fn has_shrinking_import_space(&self, byte_count: u64) -> bool {

@@ -139,7 +139,8 @@ fn signature_digests_are_pinned() {
         (witness.compute_digest(&pool), "jesper.witness", "a1*16 a2*32 b1*32 02 03 00*7".into()),
         (head.compute_digest(&pool), "jesper.head", head_text),
         (receipt.compute_digest(&pool), "jesper.storage-receipt", format!("f1*32 {MEMBER_BYTES}")),
-        (promise.compute_digest(&pool), "jesper.promise", promise_text),
+        (promise.compute_digest(&pool), "jesper.promise.2", promise_text.clone()),
+        (LegacyPromise(&promise).compute_digest(&pool), "jesper.promise", promise_text),
         (Incarnation { member: MEMBER }.compute_digest(&pool), "jesper.incarnation", MEMBER_BYTES.into()),
     ] {
         assert_eq!(digest, compute_expected_sha256(domain, &format!("f0*32 {text}")), "{domain}");

@@ -55,19 +55,24 @@ fn status_names_stopped_replicas_and_the_loss_of_a_quorum() {
 }
 
 #[test]
-fn three_replicas_have_a_quorum_only_with_the_last_writer() {
+fn three_replicas_have_a_quorum_only_with_the_running_writer() {
     let pool =
         start_pool_with_value(&DevLayout { node_counts: vec![2, 1, 1, 1, 1, 1], ..DevLayout::default() });
     wait_until("the shard has five copies", || get_status(&pool)["copy_counts"] == json!({ "5": 1 }));
     let writer_name = pool.run(0, &["locate", ADDRESS, "--json"]).parse_json()["writer"].clone();
     let writer = pool.nodes().iter().find(|node| writer_name == *node.name).unwrap();
-    pool.locate_replicas(ADDRESS)[..2].iter().for_each(|replica| replica.kill().unwrap());
-    writer.kill().unwrap();
-    wait_until("status reports the last writer", || {
+    let replicas = pool.locate_replicas(ADDRESS);
+    replicas[..2].iter().for_each(|replica| replica.kill().unwrap());
+    wait_until("the shard has three copies and a quorum", || get_status(&pool)["health"] == "degraded");
+    let reports_writer = || {
         find_problem(&get_status(&pool), "no_quorum")
             .is_some_and(|problem| problem["description"].as_str().unwrap().contains("its last writer"))
-    });
+    };
+    writer.kill().unwrap();
+    wait_until("status reports the last writer", reports_writer);
     pool.start_nodes([writer]).unwrap();
+    wait_until("status reports the restarted writer's term", reports_writer);
+    pool.start_nodes([replicas[0]]).unwrap();
     wait_until("the shard has a quorum again", || get_status(&pool)["health"] == "degraded");
 }
 

@@ -16,6 +16,8 @@ const MIN_HEDGE_DELAY_US: u64 = 2_000;
 const DEFAULT_HEDGE_DELAY_US: u64 = 250_000;
 /// With an exhausted budget, a request is hedged after this many hedge delays.
 const UNBUDGETED_DELAY_FACTOR: u64 = 8;
+/// A read barrier takes a vote's round trip, a wait for the group's tick, and a commit.
+const BARRIER_DELAY_FACTOR: u64 = 3;
 
 impl<E: Environment> Fetch<'_, E> {
     pub(super) fn get_health(&self, voter_index: usize) -> &NodeHealth {
@@ -116,7 +118,9 @@ impl<E: Environment> Fetch<'_, E> {
     }
 
     fn compute_hedge_time(&self, call: &Call<Purpose>) -> Timestamp {
-        let delay = self.get_vote_timeout() + call.purpose.min_counter.map_or(0, |_| self.page_delay);
+        let factor = if self.needs_barrier(call.purpose.voter_index) { BARRIER_DELAY_FACTOR } else { 1 };
+        let delay =
+            factor * self.get_vote_timeout() + call.purpose.min_counter.map_or(0, |_| self.page_delay);
         match call.purpose.state {
             CallState::Expected => call.sent_at + delay,
             CallState::Late => call.sent_at + delay * UNBUDGETED_DELAY_FACTOR,

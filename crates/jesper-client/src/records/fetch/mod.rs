@@ -1,5 +1,6 @@
 //! Reads one page from one shard: one replica serves the data while three more members vote.
 
+mod barrier;
 mod hedging;
 mod plan;
 mod reply;
@@ -8,7 +9,7 @@ mod request;
 use std::sync::Arc;
 
 use jesper_types::{
-    Counter, Member, REPLICA_COUNT, Timestamp,
+    BarrierNonce, Counter, Member, REPLICA_COUNT, Timestamp,
     fault_injection::{Rule, is_enforced},
     wire::{Freshness, Refusal},
 };
@@ -84,6 +85,7 @@ struct Fetch<'a, E: Environment> {
     /// A certified head that was not shown to extend the watermark.
     divergent_head: Option<Arc<CachedHead>>,
     outage: Option<OutageGuard>,
+    barrier_nonce: Option<BarrierNonce>,
 }
 
 struct Voter {
@@ -140,6 +142,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
             page: None,
             divergent_head: None,
             outage: None,
+            barrier_nonce: None,
             exchange,
         }
     }

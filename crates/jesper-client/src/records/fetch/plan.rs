@@ -71,6 +71,12 @@ impl<E: Environment> Fetch<'_, E> {
         while self.needs_more_votes() {
             let Some(index) = self.select_voter() else { break };
             self.request_vote(index, CallState::Expected);
+            // A barrier takes two round trips, so a replica that was only slow can still answer first.
+            if self.needs_barrier(index)
+                && let Some(replica_index) = self.find_unasked_replica()
+            {
+                self.request_vote(replica_index, CallState::Probe);
+            }
         }
         if let Some(page) = &self.page
             && let Some(required) = self.predict_required_counter()
@@ -83,6 +89,7 @@ impl<E: Environment> Fetch<'_, E> {
     pub(super) fn request_vote(&mut self, voter_index: usize, state: CallState) {
         let (shard, range) = (self.exchange.route.shard.id, self.request.query.range.clone());
         let request = match self.request.query.get_live_limit() {
+            _ if self.needs_barrier(voter_index) => self.build_barrier_request(),
             _ if self.request.ignores_fork => Request::SavedFreshness { shard, range },
             Some(limit) => Request::PageFreshness { shard, range, limit },
             _ => Request::Freshness { shard, range },
@@ -100,14 +107,19 @@ impl<E: Environment> Fetch<'_, E> {
         self.page.as_ref().is_some_and(|page| required > page.head.head.counter && is_stalled())
     }
 
+    fn can_request_vote(&self, index: usize) -> bool {
+        let voter = &self.voters[index];
+        voter.vote.is_none()
+            && voter.retry_at <= self.exchange.now
+            && self.list_calls_to(index).next().is_none()
+    }
+
+    fn find_unasked_replica(&self) -> Option<usize> {
+        self.order.into_iter().find(|&index| self.can_request_vote(index))
+    }
+
     fn select_voter(&mut self) -> Option<usize> {
-        let can_vote = |fetch: &Self, index: usize| {
-            let voter = &fetch.voters[index];
-            voter.vote.is_none()
-                && voter.retry_at <= fetch.exchange.now
-                && fetch.list_calls_to(index).next().is_none()
-        };
-        let replica_index = self.order.into_iter().find(|&index| can_vote(self, index));
+        let replica_index = self.find_unasked_replica();
         if replica_index.is_some_and(|index| self.get_health(index).get_failure_count() <= SIGNER_RANK_OFFSET)
         {
             return replica_index;
@@ -116,7 +128,7 @@ impl<E: Environment> Fetch<'_, E> {
             self.voters.push(Voter::new(signer));
             self.signer_health.push(self.exchange.client.view().get_health(signer.node));
         }
-        let signer_index = self.find_signer_index().filter(|&index| can_vote(self, index));
+        let signer_index = self.find_signer_index().filter(|&index| self.can_request_vote(index));
         replica_index.into_iter().chain(signer_index).min_by_key(|&index| {
             self.get_health(index).get_failure_count()
                 + SIGNER_RANK_OFFSET * u64::from(index >= REPLICA_COUNT)

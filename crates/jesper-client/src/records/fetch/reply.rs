@@ -24,7 +24,15 @@ impl<E: Environment> Fetch<'_, E> {
     ) -> Result<(), Answer> {
         let Purpose { voter_index, min_counter, .. } = call.purpose;
         let vote = match (result?, min_counter) {
-            (Response::Freshness(vote), None) => Some(vote),
+            (Response::Freshness(vote), None) if !self.needs_barrier(voter_index) => Some(vote),
+            (Response::ReadBarrier(proof), None) if self.needs_barrier(voter_index) => {
+                let result = Box::pin(self.verify_barrier(voter_index, &proof)).await;
+                let vote =
+                    result.inspect_err(|answer| self.exchange.investigate_answer(call.node, answer))?;
+                // Its latency is no round trip, and its vote has no hint of the load.
+                self.get_health(voter_index).record_success();
+                return self.voters[voter_index].record_vote(vote);
+            }
             (Response::Page(page), Some(min_counter)) => {
                 let vote = page.freshness;
                 let result = self.verify_page(*page, min_counter).await;

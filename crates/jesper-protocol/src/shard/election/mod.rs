@@ -113,8 +113,6 @@ impl Election {
     pub fn lacks_confirmation(&self, promise: &Promise, adopted: Option<Counter>) -> bool {
         let covered = adopted.max(promise.get_last_counter());
         promise.member != promise.candidate
-            && (promise.member.node.lab != promise.candidate.node.lab
-                || is_enforced(Rule::ConfirmOwnerPromise))
             && self.confirmations.get(&promise.member).is_none_or(|counter| *counter > covered)
     }
 

@@ -8,7 +8,7 @@ use jesper_types::{wire::*, *};
 use rand::Rng;
 
 use self::{competing_writers::CompetingWriters, takeover::Stall};
-use super::{LocalShard, election::Election};
+use super::{LocalShard, election::Election, validation::REPLICA_MAJORITY};
 use crate::{MILLISECOND, SECOND, context::Context};
 
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
@@ -75,7 +75,7 @@ impl LocalShard {
             // The previous writer keeps serving until this node has the index and sends its `Prepare`.
             let head = self.find_reported_head().or(self.get_quorum_head(context));
             let previous = head
-                .filter(|head| head.counter.term >= self.promise_state.term())
+                .filter(|head| head.counter.term >= self.promise_state.term() && !self.has_lost_term(head))
                 .map(|head| head.signer.node)
                 .filter(|node| node.lab == context.me.node.lab && *node != context.me.node)
                 .filter(|node| context.membership.is_known_node(node));
@@ -113,6 +113,13 @@ impl LocalShard {
         }
     }
 
+    /// Returns whether the signer of `head` has reported that it no longer writes in that head's term.
+    fn has_lost_term(&self, head: &Head) -> bool {
+        self.get_report(&head.signer).is_some_and(|report| {
+            !report.is_writer && report.get_last_counter().is_some_and(|last| last.term == head.counter.term)
+        })
+    }
+
     /// Returns whether the campaign is superseded or has timed out.
     pub(super) fn has_campaign_ended(&self, context: &Context) -> bool {
         let Some(election) = self.role.as_candidate() else { return false };
@@ -144,14 +151,26 @@ impl LocalShard {
         };
         let mut claimants =
             self.descriptor().replicas.iter().filter(is_superseded).map(|replica| replica.node);
+        // A term that works without the claimant ends only if the next one can start without it too.
+        let can_restart_term =
+            |claimant: &NodeId| match self.count_other_available_replicas(context, *claimant) {
+                QUORUM_SIZE.. => true,
+                other_count => {
+                    let timeout = if other_count >= REPLICA_MAJORITY { MIN_TERM_DURATION } else { 0 };
+                    writer.is_stalled(context)
+                        && writer.has_waited_for_certificate(context, timeout)
+                        && other_count + 1 >= self.count_required_promises(context)
+                }
+            };
         // On slow disks every commit stalls, also the first one of the next term.
         let explains_stall = |claimant| {
             writer.is_stalled(context)
-                && (self.count_other_available_replicas(context, claimant) + 1 < QUORUM_SIZE
+                && (self.count_other_available_replicas(context, claimant) < REPLICA_MAJORITY
                     || context.has_elapsed(writer.started_at, MIN_TERM_DURATION))
         };
-        let claimant = claimants.next();
-        let is_confirmed = claimants.next().is_some() || claimant.is_some_and(explains_stall);
+        let (first_claimant, has_second_claim) = (claimants.next(), claimants.next().is_some());
+        let claimant = first_claimant.filter(|claimant| has_second_claim || can_restart_term(claimant));
+        let is_confirmed = has_second_claim || claimant.is_some_and(explains_stall);
         let backoff = self.leadership.claim_backoff.filter(|(node, _)| Some(*node) == claimant);
         let min_duration = backoff.map_or(MIN_TERM_DURATION, |(_, duration)| duration);
         if let Some(claimant) = claimant

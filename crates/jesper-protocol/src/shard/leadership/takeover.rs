@@ -1,7 +1,7 @@
 //! A node that should write a shard, but lacks the replicas or the disk for it, asks its lab's other nodes in turn to
 //! become its delegate. It keeps its term or campaign until one accepts, because it may be part of the only quorum.
 
-use jesper_types::{Descriptor, MAX_VALUE_BYTES, NodeId, QUORUM_SIZE, Timestamp, wire::MAX_PROBED_WRITERS};
+use jesper_types::{Descriptor, MAX_VALUE_BYTES, NodeId, Timestamp, wire::MAX_PROBED_WRITERS};
 
 use crate::{
     MILLISECOND, SECOND,
@@ -116,8 +116,7 @@ impl LocalShard {
             .filter(|replica| !context.is_down(&replica.node))
             .filter_map(|replica| context.liveness.get_last_contact(&replica.node));
         let replica_count = contacts.filter(|time| !context.has_elapsed(*time, MAX_CONTACT_AGE)).count();
-        let has_replicas = replica_count >= request.min_replica_count.into()
-            || self.role.is_writer() && replica_count >= REPLICA_MAJORITY;
+        let has_replicas = replica_count >= self.count_required_replicas(context);
         let has_disk = !context.disk_stalls.is_own_disk_stalled()
             && context.disk_stalls.longest_sync_duration() <= request.max_sync_duration
             && (!request.needs_space || context.ledger.has_space(MIN_DELEGATE_SPACE_BYTES))
@@ -155,10 +154,7 @@ impl LocalShard {
         let times = times.filter(|(_, latest)| !context.has_elapsed(*latest, MAX_REPORT_INTERVAL));
         let started_at = times.map_or(context.now, |(first, _)| first);
         if context.has_elapsed(started_at, TAKEOVER_DELAY) {
-            // `writer` answers this node, so its promise completes the quorum.
-            let min_replica_count = REPLICA_MAJORITY as u8;
-            let request =
-                TakeoverRequest { min_replica_count, max_sync_duration: u64::MAX, needs_space: true };
+            let request = TakeoverRequest { max_sync_duration: u64::MAX, needs_space: true };
             self.try_take_over(context, writer, request);
         } else {
             self.leadership.unreachable_report_times = Some((started_at, context.now));
@@ -184,32 +180,28 @@ impl LocalShard {
 
     /// Returns what another node must have to do better than this one, if this one cannot make progress.
     fn build_takeover_request(&self, context: &Context) -> Option<TakeoverRequest> {
-        let remaining_count = self.list_remaining_replicas(context).count();
-        let replica_count =
-            self.list_remaining_replicas(context).filter(|replica| !context.is_down(&replica.node)).count();
-        let required_count = if self.role.is_writer() { REPLICA_MAJORITY } else { QUORUM_SIZE };
         let sync_duration = context.disk_stalls.pending_sync_duration();
-        let (min_replica_count, max_sync_duration, needs_space) = if sync_duration >= SLOW_SYNC_DURATION {
-            // Three replicas suffice only with the last writer's promise, which needs its disk.
-            let min_replica_count = if self.role.is_writer() { QUORUM_SIZE } else { REPLICA_MAJORITY };
-            (min_replica_count, sync_duration / MIN_SYNC_SPEEDUP, false)
-        } else if self.lacks_index_space(context) {
-            (REPLICA_MAJORITY, u64::MAX, false)
-        } else if replica_count < required_count.min(remaining_count) {
-            (REPLICA_MAJORITY.max(replica_count + 1), u64::MAX, false)
-        } else if !context.ledger.has_space(MIN_WRITER_SPACE_BYTES) {
-            // This node still saves removals, so the failover must not depend on a promise that it may fail to store.
-            (QUORUM_SIZE, u64::MAX, true)
-        } else if self.has_repeated_commit_failures(context) {
-            (REPLICA_MAJORITY, u64::MAX, true)
+        let (max_sync_duration, needs_space) = if sync_duration >= SLOW_SYNC_DURATION {
+            (sync_duration / MIN_SYNC_SPEEDUP, false)
+        } else if self.lacks_index_space(context)
+            || self.count_available_replicas(context) < self.count_required_replicas(context)
+        {
+            (u64::MAX, false)
+        } else if !context.ledger.has_space(MIN_WRITER_SPACE_BYTES)
+            || self.has_repeated_commit_failures(context)
+        {
+            (u64::MAX, true)
         } else {
             return None;
         };
-        Some(TakeoverRequest {
-            min_replica_count: min_replica_count.min(remaining_count) as u8,
-            max_sync_duration,
-            needs_space,
-        })
+        Some(TakeoverRequest { max_sync_duration, needs_space })
+    }
+
+    /// Returns the number of replicas that this node must reach to continue its term, or else to start one.
+    fn count_required_replicas(&self, context: &Context) -> usize {
+        let count =
+            if self.role.is_writer() { REPLICA_MAJORITY } else { self.count_required_promises(context) };
+        count.min(self.list_remaining_replicas(context).count())
     }
 
     /// Returns whether this node's disk is full, and more than one member reports commits that it lacks.

@@ -203,7 +203,7 @@ impl ProblemFinder<'_> {
             // Only a certified head names the writer.
             let name =
                 writer.map(|writer| format!(" {}", self.survey.membership.get_node_name(&writer.node)));
-            names += &format!(", and its last writer{}", name.unwrap_or_default());
+            names += &format!(", and the term of its last writer{}", name.unwrap_or_default());
         }
         self.add_range_problem(
             kind,

@@ -1,20 +1,20 @@
-//! Finds the shards without a quorum. Three replicas form one only with the signer of the last head: any other node of
-//! the owner needs four promises.
+//! Finds the shards without a quorum. Three replicas form one only with the running writer: any other process of the
+//! owner needs four promises.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::future::join_all;
 use jesper_client::{Consistency, ReadOptions, RecordClient};
-use jesper_types::status::ShardRole;
+use jesper_types::status::{NodeStatus, ShardRole, ShardStatus};
 use jesper_types::{Member, NodeId, QUORUM_SIZE, Shard, ShardId};
 
 use super::peer_reports::{list_isolated_nodes, list_unreachable_nodes};
 use super::survey::{Survey, query_nodes};
 use crate::context::Context;
 
-/// Returns the shards that need their last writer, which is down or reaches fewer than three copies, with that
-/// writer if it is known.
+/// Returns the shards that need their last writer, which is down, has lost its term or reaches fewer than three
+/// copies, with that writer if it is known.
 pub async fn list_missing_writers(
     context: &Context,
     client: &RecordClient,
@@ -33,7 +33,13 @@ pub async fn list_missing_writers(
     let statuses = query_nodes(context, &survey.membership, nodes).await?;
     let is_up = |shard: &Shard, writer: Member| {
         let result = survey.nodes.get(&writer.node).or(statuses.get(&writer.node));
+        let is_writing = |report: &ShardStatus| report.id == shard.id && report.role == ShardRole::Writer;
+        let has_term = |status: &NodeStatus| {
+            let mut reports = survey.list_member_reports(shard).filter(|(member, _)| *member == writer);
+            reports.any(|(_, report)| is_writing(report)) || status.shards.iter().any(is_writing)
+        };
         matches!(result, Some(Ok(status)) if status.member == writer
+            && has_term(status)
             && count_reachable_copies(survey, shard, list_unreachable_nodes(status)) + 1 >= QUORUM_SIZE)
     };
     let missing =
