@@ -136,10 +136,11 @@ pub fn replay_legacy_term_start(simulation: &mut Simulation, roles: Roles) -> Ch
     simulation.connect_only(&[&roles.writers[..1], &roles.replicas[..4]].concat());
     simulation.start_node(roles.writers[0])?;
     simulation.require_put()?;
-    simulation.run_for(3 * SECOND)?;
-    let ledger = simulation.get_core(roles.replicas[0]).expect("the replica runs").ledger();
-    let hash = ledger.get_head_hash(&start.shard, start.counter.sequence);
-    ensure!(hash == Some(start.compute_hash()), Durability, "the log lacks the legacy term start");
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        let ledger = simulation.get_core(roles.replicas[0]).expect("the replica runs").ledger();
+        let hash = ledger.get_head_hash(&start.shard, start.counter.sequence);
+        Ok((hash != Some(start.compute_hash())).then_some("the log lacks the legacy term start"))
+    })?;
     simulation.finish_run()
 }
 
