@@ -49,7 +49,7 @@ pub struct JobRequest {
     pub limits: TaskLimits,
     pub verification: Verification,
     pub options: SchedulingOptions,
-    /// Whether a native task succeeds although it leaves files in `/output`, which are then lost.
+    /// Whether a native task succeeds although it leaves files in `/output` or `/home`, which are then lost.
     pub discard_files: bool,
     /// The user's consent that other labs' workers read the job's private inputs.
     pub reveal_private_inputs: bool,

@@ -56,7 +56,7 @@ pub struct Invocation {
     pub mounted_files: MountedFiles,
     pub stdin: Bytes,
     pub limits: TaskLimits,
-    /// Whether a native command succeeds although it leaves files in its working directory.
+    /// Whether a native command succeeds although it leaves files in its working directory or home directory.
     pub discard_files: bool,
 }
 
@@ -95,7 +95,7 @@ pub enum TaskError {
     )]
     BackgroundOutput,
     #[error(
-        "the program left the file {0:?} in its working directory /output, but only standard output is saved; \
+        "the program left the file {0:?}, but only standard output is saved; \
         print the results, keep temporary files in /tmp, or pass --discard-files"
     )]
     UnsavedFile(String),

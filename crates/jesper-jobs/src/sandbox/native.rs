@@ -1,5 +1,5 @@
 //! The bubblewrap sandbox for native commands. A task gets new user, network, process, IPC and
-//! mount namespaces, the host's system programs read-only, and an empty `/tmp` and `/output`.
+//! mount namespaces, the host's system programs read-only, and an empty `/output`, `/home` and `/tmp`.
 
 use std::{
     fs::File,
@@ -16,7 +16,7 @@ use super::{
     background::BackgroundMonitor,
     kernel_memory::{SocketLock, measure_kernel_memory},
     process_tree::measure_process_tree,
-    result_files::{WORKING_DIRECTORY, find_result_file},
+    result_files::{HOME_DIRECTORY, WORKING_DIRECTORY, find_result_file},
     seccomp::{create_filter_file, create_tracing_filter_file},
     tracer::{TracedProcess, spawn_traced},
 };
@@ -44,7 +44,7 @@ const SYSTEM_PATHS: [&str; 12] = [
     "/etc/alternatives",
     "/etc/ld.so.cache",
 ];
-pub(super) const WRITABLE_PATHS: [&str; 3] = [WORKING_DIRECTORY, "/tmp", "/dev/shm"];
+pub(super) const WRITABLE_PATHS: [&str; 4] = [WORKING_DIRECTORY, HOME_DIRECTORY, "/tmp", "/dev/shm"];
 
 const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
     --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev \
@@ -64,9 +64,11 @@ const OPEN_OUTPUT_MESSAGE: &str = "jesper: the program exited with 0, but a back
 pub(crate) const DEFAULT_PATH: &str = "/env/bin:/usr/bin:/bin";
 
 /// The hash seed and the thread count are fixed so that two labs compute the same output.
-const DEFAULT_VARIABLES: [(&str, &str); 6] = [
+const DEFAULT_VARIABLES: [(&str, &str); 8] = [
     ("PATH", DEFAULT_PATH),
-    ("HOME", "/tmp"),
+    ("HOME", HOME_DIRECTORY),
+    ("SLURM_SUBMIT_DIR", WORKING_DIRECTORY),
+    ("TMPDIR", "/tmp"),
     ("LANG", "C.UTF-8"),
     ("PYTHONPATH", "/env"),
     ("PYTHONHASHSEED", "0"),
@@ -221,7 +223,9 @@ async fn require_no_files(pid: u32) -> Result<(), TaskError> {
     match run_blocking(move || find_result_file(pid)).await {
         Ok(None) => Ok(()),
         Ok(Some(path)) => Err(TaskError::UnsavedFile(path.display().to_string())),
-        Err(error) => Err(TaskError::Start(format!("cannot list {WORKING_DIRECTORY}: {error}"))),
+        Err(error) => {
+            Err(TaskError::Start(format!("cannot list {WORKING_DIRECTORY} or {HOME_DIRECTORY}: {error}")))
+        }
     }
 }
 

@@ -34,7 +34,7 @@ async fn task_reads_only_its_mounts_and_writes_only_its_own_directories() {
     fs::write(input_directory.join("a"), "input ").unwrap();
     fs::write(&key_path, "secret").unwrap();
     let script = format!(
-        "cat /input/a - /input/../node.key {}; for d in / /input /usr/lib /dev /tmp /output; do test -w $d && echo $d; done; \
+        "cat /input/a - /input/../node.key {}; for d in / /input /usr/lib /dev /tmp /output /home; do test -w $d && echo $d; done; \
          echo $GREETING$CARGO_MANIFEST_DIR",
         key_path.display()
     );
@@ -43,24 +43,28 @@ async fn task_reads_only_its_mounts_and_writes_only_its_own_directories() {
         invocation.variables.push(("GREETING".into(), "hello".into()));
         invocation.stdin = "stdin ".into();
     });
-    assert_eq!(execution.await.output.unwrap(), "input stdin /tmp\n/output\nhello\n");
+    assert_eq!(execution.await.output.unwrap(), "input stdin /tmp\n/output\n/home\nhello\n");
 }
 
 #[tokio::test]
-async fn file_in_the_working_directory_fails_the_task_unless_it_is_discarded() {
+async fn file_in_the_working_or_home_directory_fails_the_task_unless_it_is_discarded() {
     let run_strictly = async |script: &str| run_script(script, |run| run.discard_files = false).await;
-    let deep_path = ["d"; 32].join("/");
+    let deep_path = format!("/output/{}", ["d"; 32].join("/"));
     for (script, path) in [
-        (": > .empty", ".empty"),
-        ("mkdir -p a/b c; echo 1 > a/b/result.csv", "a/b/result.csv"),
-        ("ln -s /etc link", "link"),
-        ("(sleep 0.2; echo 1 > late) &", "late"),
+        (": > .empty", "/output/.empty"),
+        ("mkdir -p a/b c; echo 1 > a/b/result.csv", "/output/a/b/result.csv"),
+        ("ln -s /etc link", "/output/link"),
+        ("(sleep 0.2; echo 1 > late) &", "/output/late"),
+        ("cd $SLURM_SUBMIT_DIR; echo 1 > result.csv", "/output/result.csv"),
+        ("cd $SCRATCH; echo 1 > result.csv", "/home/result.csv"),
+        ("mkdir ~/.cache ~/results; echo 1 > ~/results/.a", "/home/results/.a"),
         (&format!("mkdir -p {deep_path}/d"), &deep_path),
     ] {
         assert_eq!(run_strictly(script).await.output, Err(TaskError::UnsavedFile(path.into())));
         assert_eq!(run_script(script, |_| {}).await.output.unwrap(), "");
     }
-    let script = "pwd; mkdir logs; echo 1 > /tmp/a; echo 1 > b; rm b; mktemp > /dev/null";
+    let script = "pwd; mkdir logs; echo 1 > /tmp/a; echo 1 > b; rm b; mktemp > /dev/null; \
+        mkdir ~/.cache; echo 1 > ~/.cache/a; cd $TMPDIR; echo 1 > c";
     assert_eq!(run_strictly(script).await.output.unwrap(), "/output\n");
     assert_eq!(run_strictly("echo 1 > a; exit 3").await.output, Err(TaskError::Exit(3)));
 }

@@ -77,7 +77,7 @@ pub struct JobDefinition {
     /// Program that reads each output on stdin and accepts it with exit status 0, instead of reruns
     #[arg(long, value_name = "FILE", conflicts_with = "verify")]
     validator: Option<PathBuf>,
-    /// Accept a task that leaves files in its working directory /output, without saving them
+    /// Accept a task that leaves files in its working directory or in $HOME, without saving them
     #[arg(long)]
     discard_files: bool,
     /// Consent that other labs' workers read this job's private inputs
