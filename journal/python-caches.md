@@ -58,3 +58,9 @@ pool and a test build ran on a 32-core machine at a load average of about 160, s
 | 200,000 writes of 11 bytes | 358 (528), 567 (1,273), 509 (1,047) | 458 (1,055), 479 (1,441), 463 (950) |
 
 A hit costs one read of a header, so caching small values gains nothing. No other difference exceeds the variation between runs.
+
+## Review
+
+A model that did not write this reviewed it, with caches that were built in 23 ways. One returned an old value: a cache over `ArrowFSWrapper` over pyarrow's wrapper
+of `jesper://`. The search for a pool below a cache followed a list of attribute names, which also missed any layer of the user's. It now follows every attribute, and pyarrow's wrappers.
+The conversion also dropped the methods of a user's subclass of a cache without an error, so a subclass is refused.

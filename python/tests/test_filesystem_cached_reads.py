@@ -12,15 +12,21 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import fsspec
+import pyarrow.fs
 import pytest
 import zarr
 from conftest import start_pool
+from fsspec.implementations.arrow import ArrowFSWrapper
 from fsspec.implementations.cached import SimpleCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
 import jesper
 
 OPTIONS = {"jesper": {"timeout": 60}}
+
+
+class CustomLayer(fsspec.AbstractFileSystem):
+    cachable = False
 
 
 def read_file(opener):
@@ -208,8 +214,13 @@ def test_a_cache_above_another_layer_is_refused(protocol, client, root):
     for chain in ["zip://member::jesper://{}/a.zip", "tar://member::simplecache::jesper://{}/a.tar.gz"]:
         with pytest.raises(jesper.InvalidArgumentError, match="simplecache::jesper://"):
             fsspec.open(f"{protocol}::{chain.format(root)}", **OPTIONS)
+    arrow_target, custom_layer = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(target)), CustomLayer()
+    custom_layer.backend = target
     for layer in [
         DirFileSystem(root, target),
+        ArrowFSWrapper(arrow_target),
+        ArrowFSWrapper(pyarrow.fs.SubTreeFileSystem(root, arrow_target)),
+        custom_layer,
         fsspec.filesystem("zip", fo=f"jesper://{root}/a.zip", target_options={"timeout": 60}),
         fsspec.filesystem("zip", fo=client.open_reader(f"{root}/a.zip")),
         fsspec.filesystem("zip", fo=fsspec.filesystem("simplecache", fs=target).open(f"{root}/a.zip")),
@@ -225,6 +236,15 @@ def test_a_block_cache_is_refused(protocol, root):
         fsspec.open(f"{protocol}::jesper://{root}/a")
     with pytest.raises(jesper.InvalidArgumentError, match="use simplecache::"):
         fsspec.filesystem(protocol, fs=fsspec.filesystem("jesper"))
+
+
+def test_a_subclass_of_a_cache_is_refused():
+    class DecodingCache(SimpleCacheFileSystem):
+        def cat_file(self, path):
+            return super().cat_file(path).decode()
+
+    with pytest.raises(jesper.InvalidArgumentError, match="DecodingCache cannot cache a pool; use simplecache::"):
+        DecodingCache(fs=fsspec.filesystem("jesper"))
 
 
 def test_the_cache_of_another_protocol_is_unchanged(root, tmp_path):

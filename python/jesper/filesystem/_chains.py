@@ -5,11 +5,12 @@ The file systems that do not reach a pool keep their behavior.
 """
 
 import io
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 from fsspec.core import OpenFile
-from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
 from fsspec.spec import AbstractFileSystem
 
 from jesper._session import resolve_config_path
@@ -18,9 +19,6 @@ from jesper.files import ObjectReader
 from jesper.filesystem._base import require_no_version_option
 from jesper.filesystem._cache import CachedFileSystem, LocalCopy, get_instance_attributes
 from jesper.filesystem._filesystem import JesperFileSystem
-
-# The attributes in which fsspec's file systems and the standard library's decompressors keep their sources.
-SOURCE_ATTRIBUTES = ("fs", "fss", "sync_fs", "of", "fo", "fileobj", "_fp")
 
 
 def register_chain_hooks() -> None:
@@ -50,6 +48,9 @@ def set_storage_options(layer: Any, options: Any) -> None:
             "blockcache:: cannot cache a pool; use simplecache::jesper://, "
             "or jesper:// alone, which downloads only the parts of a file that are read"
         )
+    if type(layer) not in (SimpleCacheFileSystem, WholeFileCacheFileSystem):
+        # The conversion would drop the methods of a subclass.
+        raise InvalidArgumentError(f"{type(layer).__name__} cannot cache a pool; use simplecache::jesper://")
     if not isinstance(layer.fs, JesperFileSystem):
         raise InvalidArgumentError(
             f"a cache of {type(layer.fs).__name__} would miss the changes in its pool; "
@@ -80,10 +81,19 @@ def iterate_pool_sources(layer: object, visited_ids: set[int]) -> Iterator[objec
         yield layer
     elif isinstance(layer, AbstractFileSystem | OpenFile | io.IOBase) and id(layer) not in visited_ids:
         visited_ids.add(id(layer))
-        for name in SOURCE_ATTRIBUTES:
-            value = get_instance_attributes(layer).get(name)
-            for source in value.values() if name == "fss" and isinstance(value, dict) else [value]:
-                yield from iterate_pool_sources(source, visited_ids)
+        for name, value in list(get_instance_attributes(layer).items()):
+            # `reference://` has a file system for each protocol.
+            for source in list(value.values()) if name == "fss" and isinstance(value, dict) else [value]:
+                yield from iterate_pool_sources(unwrap_arrow_filesystem(source), visited_ids)
+
+
+def unwrap_arrow_filesystem(source: Any) -> object:
+    """Returns the fsspec file system that pyarrow's file system `source` wraps, or else `source`."""
+    if (arrow := sys.modules.get("pyarrow._fs")) is None:
+        return source
+    while type(source) is arrow.SubTreeFileSystem:
+        source = source.base_fs
+    return getattr(source.handler, "fs", None) if type(source) is arrow.PyFileSystem else source
 
 
 def require_no_ignored_option(options: Mapping[str, Any], source: object) -> None:
