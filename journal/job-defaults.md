@@ -43,3 +43,16 @@ An environment whose scripts are now rewritten has other contents, so its job ge
 ## Verification
 
 The default is `--verify all`, which doubles the compute. Sampling catches a lab that is often wrong, but a user reads "accepted" as "checked".
+
+## Review
+
+A model that did not write this reviewed it. A conda environment with Python, Perl and jq ran its own programs as a directory and as an archive, and so did
+a virtualenv and a `pip --target` directory. A script job and a virtualenv job of 0.4.1 kept their ids with `--verify 5%`; the `pip --target` job got a new one.
+
+It found that results were still discarded silently. `HOME` was `/tmp`, and `SLURM_SUBMIT_DIR` was unset, so the usual `cd $SLURM_SUBMIT_DIR` changed to `/tmp`.
+
+| Option | Verdict |
+|---|---|
+| Only set `SLURM_SUBMIT_DIR` | Leaves `~/results` and `cd $SCRATCH` |
+| `HOME=/output` | Each library's `~/.cache` would fail the task, and appear in `tar c .` |
+| **`HOME=/home`, checked like `/output` except for its hidden entries** | Chosen. `SLURM_SUBMIT_DIR` and `TMPDIR` are set too, so that `cd` to either stays out of `/home` |

@@ -49,3 +49,8 @@ at its start, which disabled `close` for inherited files. Each process now has i
   ([all timings](python-caches.md#timings)).
 
 Of the 105 tests in `test_dropped_files.py`, 93 fail on the old code, many only because its message lacks the key.
+
+## Review
+
+A model that did not write this reviewed it, with about 60 successful and failing writes of pandas, pyarrow, numpy, zarr, xarray, gzip and zipfile. No `close` of the program was taken for a finalizer's.
+`scipy.io.netcdf_file` calls `close` when its `with` block raises, which saves the incomplete file. That is a `close`, so the manual names it, and no rule was added.

@@ -182,6 +182,7 @@ def test_a_dropped_file_is_not_saved(client, root, capsys, name, cause):
         ("with fsspec.filesystem('jesper', timeout=60).transaction, contextlib.suppress(KeyError): write_rows()", 0),
         ("with open_file() as file: file.write('new'); sys.exit(0)", 0),
         ("if not os.fork(): file = open_file(); file.write('new'); sys.exit(0)\nos.wait()", 0),
+        ("from concurrent.futures import ThreadPoolExecutor; future = ThreadPoolExecutor().submit(write_rows)", 0),
         ("write_rows()", 1),
         ("csv.writer(open_file()).writerows(generate_rows())", 1),
         ("open_gzip().write({}['missing'])", 1),
@@ -269,6 +270,16 @@ def test_a_zip_archive_is_saved_only_by_its_close(client, root, capsys, is_close
     archives = [zipfile.ZipFile(client.open_reader(info.address)) for info in client.list(f"{root}/")]
     assert [archive.read("member") for archive in archives] == [b"new"] * is_closed
     assert (f"'{root}/a' is not saved" in capsys.readouterr().err) != is_closed
+
+
+@pytest.mark.parametrize("target", ["opener", "opener.fs.open('member', 'w')"])
+def test_a_zip_archive_with_an_aborted_member_is_not_saved(client, root, target):
+    program = (
+        "opener = fsspec.open(f'zip://member::jesper://{sys.argv[1]}', 'w', jesper={'timeout': 60}, zip={'mode': 'w'})"
+        f"\nwith contextlib.suppress(KeyError), {target} as file: file.writelines(generate_rows())"
+    )
+    value, stderr = run_program(client, f"{root}/a", program)
+    assert (value, stderr.count(f"'{root}/a' is not saved")) == (b"old", 1)
 
 
 @pytest.mark.parametrize("mode", ["w", "wb"])
