@@ -27,3 +27,14 @@ all four Parquet sums and the five fixed interleavings fail. Sums over 94 to 151
 | A failed `COPY` closes its file from `AbortWrite`, which saved the incomplete file until DuckDB removed it | That `close` saves nothing |
 | A partitioned `COPY` lists the directory that it has just created, and failed | For DuckDB, a directory that is proved absent is empty |
 | `EXPORT DATABASE` never closes `schema.sql` and `load.sql` | None. They are not saved, and standard error names them |
+
+## Review
+
+A model that did not write this reviewed it, and changed two things.
+
+**DuckDB is recognized by its library, not by its symbols.** A build that exports none would have returned wrong sums again. The loader knows the file that holds
+each address on the stack. Only `AbortWrite` still needs a symbol; without it, a failed `COPY` saves a file that DuckDB then removes.
+
+**A value that was replaced during a query was truncated silently.** While another thread alternated values of 1,000 and 3,000 rows, 39 of 120 queries returned the first
+1,000 rows of the longer one, and 48 failed. DuckDB calls `open(path)` and then `size(path)`, which saw another version. A cache with `compression` had the
+same effect at every read. For DuckDB, `size` now returns the size of its open file, and raises if it has two of different sizes open at that path.

@@ -2,25 +2,27 @@
 
 DuckDB 2.0 reads at an offset by calling `seek` and then `read`, from several threads on one file. Those calls cannot be
 told from the calls of threads that take turns, so only the files that DuckDB opens keep a position for each thread.
+It also asks for an open file's size by its path, at which another version can have been saved since.
 """
 
 import functools
 import io
+import os
 import sys
 import threading
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from jesper._native import find_symbol_name, list_stack_functions
+from jesper._native import find_library_path, find_symbol_name, list_stack_functions
 from jesper._types import BytesLike
-
-# The start of the mangled name of a C++ method, or a const one, in the namespace `duckdb`.
-SYMBOL_PREFIXES = ("_ZN6duckdb", "_ZNK6duckdb")
+from jesper.errors import JesperError
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
 _find_cached_symbol_name = functools.cache(find_symbol_name)
+# The file system, path and size of each open `ThreadPositionReader`, by its `id`.
+_open_files: dict[int, tuple[object, str, int]] = {}
 
 
 class ThreadPositionReader(io.BufferedIOBase):
@@ -66,7 +68,13 @@ class ThreadPositionReader(io.BufferedIOBase):
     def readline(self, size: int | None = -1, /) -> bytes:
         return self._read_at_own_offset(self._file.readline, size)
 
+    def record_size(self, filesystem: object, path: str) -> None:
+        """Makes the size of this unread file available to `find_open_file_size`."""
+        _open_files[id(self)] = (filesystem, path, self._file.seek(0, io.SEEK_END))
+        self._file.seek(0)
+
     def close(self) -> None:
+        _open_files.pop(id(self), None)
         self._file.close()
         super().close()
 
@@ -83,18 +91,29 @@ class ThreadPositionReader(io.BufferedIOBase):
             return read(argument)
 
 
+def find_open_file_size(filesystem: object, path: str) -> int | None:
+    """Returns the size of the files that DuckDB has open at `path`, if any."""
+    files = _open_files.copy().values()
+    sizes = {size for owner, open_path, size in files if owner is filesystem and open_path == path}
+    if len(sizes) > 1:
+        raise JesperError(f"{path!r} has changed while DuckDB was reading it; repeat the query, or read a snapshot")
+    return next(iter(sizes), None)
+
+
 def is_called_by_duckdb() -> bool:
-    return bool(list_duckdb_calls())
+    return bool(list_duckdb_functions())
 
 
 def is_duckdb_aborting() -> bool:
     """After a failed `COPY`, DuckDB's `AbortWrite` closes the incomplete file."""
-    return any("AbortWrite" in name for name in list_duckdb_calls())
+    return any("AbortWrite" in (_find_cached_symbol_name(address) or "") for address in list_duckdb_functions())
 
 
-def list_duckdb_calls() -> list[str]:
-    """Returns the mangled names of DuckDB's exported functions on this thread's stack."""
-    if "duckdb" not in sys.modules:
-        return []
-    names = map(_find_cached_symbol_name, list_stack_functions())
-    return [name for name in names if name is not None and name.startswith(SYMBOL_PREFIXES)]
+def list_duckdb_functions() -> list[int]:
+    """Returns the addresses of DuckDB's functions on this thread's stack, whether or not it exports them."""
+    return list(filter(is_duckdb_function, list_stack_functions())) if "duckdb" in sys.modules else []
+
+
+@functools.cache
+def is_duckdb_function(address: int) -> bool:
+    return "duckdb" in os.path.basename(find_library_path(address) or "")

@@ -31,8 +31,8 @@ mod _native {
     #[pymodule_export]
     use crate::{
         native_stack::{
-            find_symbol_name, is_collecting_cycles, list_destructors, list_stack_functions,
-            record_collection_phase,
+            find_library_path, find_symbol_name, is_collecting_cycles, list_destructors,
+            list_stack_functions, record_collection_phase,
         },
         operation::{Completion, CompletionQueue, Operation, Task},
         results::{Object, ObjectInfo, ReadInfo, Saved},

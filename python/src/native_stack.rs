@@ -1,7 +1,7 @@
 //! Shows which native code calls a file. A destructor in C or C++ has no Python frame.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -65,12 +65,22 @@ pub fn list_destructors(classes: Vec<Bound<PyType>>) -> Vec<usize> {
 /// Returns the name under which a shared library exports the function at `address`.
 #[pyfunction]
 pub fn find_symbol_name(address: usize) -> Option<String> {
+    find_address_field(address, |info| info.dli_sname)
+}
+
+/// Returns the path of the shared library or executable that contains `address`.
+#[pyfunction]
+pub fn find_library_path(address: usize) -> Option<String> {
+    find_address_field(address, |info| info.dli_fname)
+}
+
+fn find_address_field(address: usize, select_field: fn(&libc::Dl_info) -> *const c_char) -> Option<String> {
     // SAFETY: `Dl_info` consists of nullable pointers, and `dladdr` only compares `address`.
-    // Python never unloads the library that holds the name.
+    // Python never unloads the library that holds the string.
     unsafe {
         let mut info: libc::Dl_info = std::mem::zeroed();
         let is_found = libc::dladdr(std::ptr::without_provenance(address), &mut info) != 0;
-        (is_found && !info.dli_sname.is_null())
-            .then(|| CStr::from_ptr(info.dli_sname).to_string_lossy().into())
+        let field = select_field(&info);
+        (is_found && !field.is_null()).then(|| CStr::from_ptr(field).to_string_lossy().into())
     }
 }

@@ -1,5 +1,6 @@
 """DuckDB's threads share one file, and get right results. The files of other callers keep one position."""
 
+import gzip
 import io
 from concurrent.futures import ThreadPoolExecutor
 
@@ -46,9 +47,14 @@ LINE_READS = [
 ]
 
 
+@pytest.mark.parametrize("has_symbols", [True, False])
 @pytest.mark.parametrize("read_line", LINE_READS)
-def test_interleaved_threads_read_at_their_own_offsets(client, root, call_in_thread, read_line):
+def test_interleaved_threads_read_at_their_own_offsets(
+    client, root, call_in_thread, monkeypatch, read_line, has_symbols
+):
     """The file is a second one that is opened within DuckDB's own call of `open`."""
+    if not has_symbols:
+        monkeypatch.setattr("jesper._duckdb._find_cached_symbol_name", lambda address: None)
     files = []
 
     class RecordingFileSystem(JesperFileSystem):
@@ -111,6 +117,46 @@ def test_sums_are_right(filesystem, root, thread_count, protocol, extension):
             assert (
                 connection.sql(f"select {AGGREGATES} from '{protocol}://{root}/*.{extension}'").fetchall() == expected
             )
+
+
+@pytest.mark.parametrize("new_value", [VALUE[:10], VALUE * 2], ids=["shorter", "longer"])
+def test_a_value_that_is_replaced_after_open_is_read_whole(client, root, new_value):
+    class ReplacingFileSystem(JesperFileSystem):
+        def open(self, *arguments, **options):
+            client.put(f"{root}/a", VALUE)
+            file = super().open(*arguments, **options)
+            client.put(f"{root}/a", new_value)
+            return file
+
+    client.put(f"{root}/a", VALUE)
+    filesystem = ReplacingFileSystem(timeout=60)
+    with connect(filesystem) as connection:
+        assert connection.sql(f"select content from read_blob('jesper://{root}/a')").fetchall() == [(VALUE,)]
+    assert filesystem.size(f"{root}/a") == len(new_value)
+
+
+def test_open_versions_of_different_sizes_are_refused(client, root):
+    files = []
+
+    class ReopeningFileSystem(JesperFileSystem):
+        def open(self, *arguments, **options):
+            files.append(super().open(*arguments, **options))
+            client.put(f"{root}/a", VALUE * 2)
+            return super().open(*arguments, **options)
+
+    client.put(f"{root}/a", VALUE)
+    query = f"select content from read_blob('jesper://{root}/a')"
+    with connect(ReopeningFileSystem(timeout=60)) as connection:
+        with pytest.raises(duckdb.Error, match="changed while DuckDB"):
+            connection.sql(query).fetchall()
+        files.pop(0).close()
+        assert connection.sql(query).fetchall() == [(VALUE * 2,)]
+
+
+def test_a_value_that_a_cache_decompresses_is_read_whole(filesystem, client, root):
+    client.put(f"{root}/a", gzip.compress(VALUE))
+    with connect(fsspec.filesystem("simplecache", fs=filesystem, compression="gzip")) as connection:
+        assert connection.sql(f"select content from read_blob('simplecache://{root}/a')").fetchall() == [(VALUE,)]
 
 
 @pytest.mark.parametrize("name", ["a.csv", "a.csv.gz", "a.parquet"])

@@ -2,7 +2,9 @@
 
 from typing import Any
 
-from jesper._duckdb import ThreadPositionReader, is_called_by_duckdb
+from fsspec.asyn import sync
+
+from jesper._duckdb import ThreadPositionReader, find_open_file_size, is_called_by_duckdb
 from jesper.errors import InvalidArgumentError
 from jesper.files import ObjectReader
 from jesper.filesystem._copies import CopyCalls
@@ -27,10 +29,18 @@ class JesperFileSystem(ReadCalls, CopyCalls):
             raise InvalidArgumentError(f"version requires the mode 'r' or 'rb', but mode is {mode!r}")
         if "b" in mode:
             file = super().open(path, mode, block_size, cache_options, compression, **options)
-            return ThreadPositionReader(file) if mode == "rb" and is_called_by_duckdb() else file
+            if mode == "rb" and compression is None and is_called_by_duckdb():
+                file = ThreadPositionReader(file)
+                file.record_size(self, self._strip_protocol(path))
+            return file
         text_options = {name: options.pop(name, None) for name in ["encoding", "errors", "newline"]}
         file = self.open(path, mode.replace("t", "") + "b", block_size, cache_options, compression, **options)
         return TextFile(file, **text_options)
+
+    def size(self, path: str) -> Any:
+        if is_called_by_duckdb() and (size := find_open_file_size(self, self._strip_protocol(path))) is not None:
+            return size
+        return sync(self.loop, self._size, path)
 
     def _open(
         self, path: str, mode: str = "rb", autocommit: bool = True, version: int | None = None, **options: Any
