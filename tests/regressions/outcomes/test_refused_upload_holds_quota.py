@@ -4,7 +4,7 @@ import subprocess
 import time
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import measure_wait, wait_until
+from regressions.harness.support import MissedTriggerError, measure_wait, require, wait_until
 
 QUOTA_BYTES, MIB = 20_000_000, 1 << 20
 
@@ -21,8 +21,12 @@ def check_system(is_control):
             pool.build_command("put", "-", "lab-00:raw/scan"), stdin=subprocess.PIPE, stderr=subprocess.PIPE
         )
         pool.clients.append(upload)
-        upload.stdin.write(bytes(24 * MIB))
-        upload.stdin.flush()
+        try:
+            upload.stdin.write(bytes(24 * MIB))
+            upload.stdin.flush()
+        except BrokenPipeError as error:
+            require(upload.wait() == 8, f"the put failed for another reason: {upload.stderr.read()}")
+            raise MissedTriggerError("the quota refused an earlier chunk") from error
         wait_until(lambda: get_usage() > QUOTA_BYTES, 15)
         time.sleep(3)
         # In the control the quota refuses a further chunk. Otherwise it refuses the manifest.
