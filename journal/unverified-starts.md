@@ -57,6 +57,9 @@ would leave the file of a clean stop. The request for a new incarnation is there
 excuse one that never finishes. It first demands progress as before. After a stall it asks the members for their states, and applies the documented rule itself. Only if a replica
 has neither three verified members nor any four does it connect one more lab. It then demands progress with that lab, and again without it.
 
+The verification also hid three other rules from the test that disables each rule. Four retired replicas, and a restored writer with three replicas, could no longer verify their logs.
+Peers restored a promise that was sent before its sync, in all 500 random seeds. We noticed that only after the change, and each rule now has a scenario that gets past the verification.
+
 ## A new pool's start
 
 The first version made `jesper dev up` one request interval slower: a node that starts first asks peers that are still down, and waited 400 ms to ask again.

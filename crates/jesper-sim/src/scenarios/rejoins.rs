@@ -42,6 +42,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restart_minimal_quorum,
     restart_two_replicas_of_minimal_quorum,
     verify_disks_after_unfinished_failover,
+    lose_power_before_promise_is_durable,
     restart_retired_replicas,
     restart_replicas_with_owner_offline,
 ];
@@ -617,6 +618,26 @@ pub fn verify_disks_after_unfinished_failover(
     members.iter().for_each(|&index| simulation.crash_node(index, false));
     members.iter().try_for_each(|&index| simulation.start_node(index))?;
     simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// Only one replica gets a candidate's request, so after a power loss no peer can restore its promise.
+pub fn lose_power_before_promise_is_durable(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[writers[1], replicas[0]]);
+    simulation.nodes[replicas[0]].disk_stalled_until = simulation.scheduler.now + SECOND;
+    let prepare = ShardMessage::Prepare { term: Term { number: 100, nonce: 0 }, incarnation: 0 };
+    simulation.send_peer_message(
+        writers[1],
+        replicas[0],
+        PeerMessage::Shard(get_first_shard(simulation), prepare),
+    );
+    simulation.run_for(200 * MILLISECOND)?;
+    simulation.restart_immediately(replicas[0])?;
+    simulation.connect_only(&[&replicas[..3], &writers[..1]].concat());
+    simulation.try_put()?;
     simulation.finish_run()
 }
 

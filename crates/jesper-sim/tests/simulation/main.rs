@@ -120,7 +120,8 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
     match rule {
         Rule::FourReceipts => (Some("save_with_three_members"), Property::Durability),
         Rule::FsyncBeforeReceipt => (None, Property::Durability),
-        Rule::FsyncBeforePromise | Rule::HonorPromise => (None, Property::PromiseKeeping),
+        Rule::FsyncBeforePromise => (Some("lose_power_before_promise_is_durable"), Property::PromiseKeeping),
+        Rule::HonorPromise => (None, Property::PromiseKeeping),
         Rule::FourPromises | Rule::AdoptHighestHead => {
             (Some("hide_write_from_three_replicas"), Property::Durability)
         }
