@@ -241,10 +241,8 @@ pub fn promise_from_old_full_disk(
 ) -> CheckResult {
     let index = replicas[0];
     let disk = simulation.nodes[index].disk.copy_disk();
-    // No peer may remember a later log position, which would expose the backup.
-    simulation.network.filter =
-        Some(Box::new(|packet| matches!(packet.payload, Payload::Peer(PeerMessage::Position { .. }))));
-    simulation.block_links(&[Endpoint::Node(index)], &[Endpoint::Node(writers[0])]);
+    // A later log position or a receipt on any peer would expose the backup.
+    simulation.block_links(&[Endpoint::Node(index)], &simulation.list_endpoints());
     (0..60).try_for_each(|_| put_value(simulation, PURGED_VALUE.to_vec()))?;
     let counter = simulation.require_put()?.get_certified_head().expect("the put is saved").counter;
     simulation.run_for(12 * SECOND)?;
