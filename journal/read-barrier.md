@@ -95,3 +95,5 @@ support any head of a higher term. New promises have a new signature domain inst
   showed that. With the write, all rules hold, once also with three restarts; the test now uses two, because three took 137 s.
 - A full replica's early promise would have verified its own log: a peer's log of a lower term counts as covered, on the assumption that the
   stored promise is no later than the log. A stored mark now disables that shortcut until the log is verified.
+- That mark then stalled one random seed in 600: two replicas got space after an unused promise, could not replay the others' uncertified
+  commits, and no longer promised because they were not full. A marked replica now keeps promising until it is verified.

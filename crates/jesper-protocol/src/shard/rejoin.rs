@@ -121,12 +121,12 @@ impl LocalShard {
         self.rejoin.is_pending() && self.get_replica_index(context).is_some()
     }
 
-    /// Returns the lowest counter and promise for which this replica may vote in reads, if only a lack of space keeps
-    /// it from joining quorums. After catching up it would vote at most those, and a higher vote is always safe.
+    /// Returns the lowest counter and promise for which this replica may vote in reads, if only a lack of space, or
+    /// a promise made during it, keeps it from joining quorums. After catching up it would vote at most those, and a higher vote is always safe.
     pub(super) fn find_min_vote(&self, context: &Context) -> Option<(Counter, Term)> {
         if self.rejoin.may_be_retired
             || self.get_replica_index(context).is_none()
-            || !self.lacks_space(context)
+            || !self.lacks_space(context) && !self.has_early_promise(context)
         {
             return None;
         }
@@ -136,6 +136,10 @@ impl LocalShard {
             counter = counter.max(self.find_blocked_recovery_target(context)?);
         }
         Some((counter, term.max(counter.term)))
+    }
+
+    fn has_early_promise(&self, context: &Context) -> bool {
+        context.ledger.get_metadata(&get_early_promise_key(&self.shard.id)).is_some()
     }
 
     /// Lets a replica with a [`Self::find_min_vote`] promise `term` as if it had caught up. Otherwise two full replicas
@@ -392,7 +396,7 @@ impl LocalShard {
         state.last_counter <= last_counter
             || !self.is_owner(context)
                 && state.last_counter.is_some_and(|counter| counter.term < self.promise_state.term())
-                && context.ledger.get_metadata(&get_early_promise_key(&self.shard.id)).is_none()
+                && !self.has_early_promise(context)
     }
 
     /// Returns whether a log up to `last_counter` covers that of a member which still holds each write that this one

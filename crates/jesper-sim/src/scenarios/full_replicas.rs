@@ -31,6 +31,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     write_past_full_replica,
     fail_over_with_two_restarted_full_replicas,
     promise_from_old_full_disk,
+    free_space_after_unused_promises,
 ];
 
 const PURGED_VALUE: [u8; 4000] = [0xa7; 4000];
@@ -229,6 +230,31 @@ pub fn fail_over_with_two_restarted_full_replicas(simulation: &mut Simulation, r
     fill_replicas(simulation, &roles.replicas[..2])?;
     roles.replicas[..2].iter().try_for_each(|&index| restart_process(simulation, index))?;
     simulation.crash_node(roles.writers[0], true);
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// Two full replicas promise a term that never starts, and then get space. They can neither replay the others' uncertified
+/// commit nor verify their logs without it, so they must promise again.
+pub fn free_space_after_unused_promises(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    fill_replicas(simulation, &replicas[..2])?;
+    simulation.crash_node(replicas[4], false);
+    simulation.try_put()?;
+    simulation.drop_messages_to(&writers, |message| {
+        matches!(message, PeerMessage::Shard(_, ShardMessage::Promise(_)))
+    });
+    for index in [replicas[0], replicas[1], writers[0]] {
+        restart_process(simulation, index)?;
+        simulation.run_for(5 * SECOND)?;
+    }
+    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
+    replicas[..2].iter().for_each(|&index| simulation.nodes[index].disk.set_capacity(u64::MAX));
+    simulation.heal_network();
+    simulation.run_for(15 * SECOND)?;
+    simulation.start_node(writers[0])?;
     simulation.require_put()?;
     simulation.finish_run()
 }
