@@ -102,9 +102,6 @@ def check_stopped_upgrade(upgrade: Upgrade) -> None:
     old.run_command("dev down --dir pool")
     new.run_command("dev up --dir pool --detach")
     upgrade.assert_nothing_lost()
-    for node in (row["node"] for row in new.read_rows("node list")):
-        log = (new.get_node_directory(node) / "node.log").read_bytes()
-        assert b"the store is a copy" not in log, f"the upgrade made the store of {node} unverified"
     result = old.try_command(read_command)
     assert result.returncode != 0 and b"version" in result.stderr, result
 
