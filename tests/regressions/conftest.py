@@ -24,6 +24,7 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "requires_device(path): the test is skipped without this device")
+    config.addinivalue_line("markers", "max_attempts(count): how often the test starts if it misses its trigger")
     config.option.runxfail |= config.getoption("--control")
 
 
@@ -88,8 +89,9 @@ def run_isolated(arguments, test_name):
 def pytest_pyfunc_call(pyfuncitem):
     __tracebackhide__ = True
     arguments = [pyfuncitem.module.__name__, pyfuncitem.originalname, str(pyfuncitem.funcargs["is_control"])]
+    marker = pyfuncitem.get_closest_marker("max_attempts")
     # Each attempt has its own seed, because a placement that prevents the trigger would do so again.
-    for attempt in range(MAX_SETUP_ATTEMPTS):
+    for attempt in range(marker.args[0] if marker else MAX_SETUP_ATTEMPTS):
         result = run_isolated(arguments, f"{pyfuncitem.originalname}/{attempt}")
         output = result.stdout.decode(errors="replace")[-6000:]
         if result.returncode != MISSED_TRIGGER_EXIT_CODE:

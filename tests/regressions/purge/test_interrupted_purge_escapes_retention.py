@@ -3,10 +3,11 @@
 `--control` does not interrupt the purge.
 """
 
-import time
+import signal
 
+from regressions.harness.pause_points import finish_paused_command, start_paused_command
 from regressions.harness.pool import Pool
-from regressions.harness.support import MissedTriggerError, wait_until
+from regressions.harness.support import require, wait_until
 
 ADDRESS, VERSION_COUNT = "lab-00:raw/scan", 100
 
@@ -21,17 +22,9 @@ def check_purge(is_control):
         pool.query_checked("namespace", "create", "raw", "--shared")
         for _ in range(VERSION_COUNT):
             pool.query_checked("put", "-", ADDRESS, input_bytes=b"x" * 1_100_000)
-        watcher = pool.start_command("watch", "lab-00:raw/")
-        watcher.stdout.readline()
-        purge = pool.start_command("rm", "--purge", ADDRESS)
-        # The second line is the tombstone.
-        watcher.stdout.readline()
-        if not is_control:
-            purge.kill()
-        purge.wait(60)
-        time.sleep(1)
-        if not is_control and count_chunks() == 0:
-            raise MissedTriggerError("the purge ended before the signal")
+        purge = start_paused_command(pool, "before-chunk-purge", "rm", "--purge", ADDRESS)
+        finish_paused_command(purge, None if is_control else signal.SIGKILL)
+        require(is_control or count_chunks() > 0, "the interrupted purge has left no chunk")
         pool.query_checked("namespace", "retention", "raw", "1s")
         if wait_until(lambda: pool.query_checked("gc") and count_chunks() == 0, 30, 2):
             return None

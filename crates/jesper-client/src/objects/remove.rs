@@ -7,6 +7,7 @@ use std::collections::HashSet;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
+use jesper_types::test_hooks::reach_pause_point;
 use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RecordHeader};
 
@@ -111,6 +112,7 @@ impl Client {
             {
                 return Ok(0);
             }
+            reach_pause_point("before-chunk-purge");
             self.write_record(&header.key, Operation::Purge, Condition::Always).await?;
             Ok(header.retained_bytes)
         };
