@@ -13,7 +13,7 @@ time.sleep(3)
 """
 
 
-@pytest.mark.xfail(reason="a socket without a descriptor counts as 256 KiB", strict=False)
+@pytest.mark.xfail(reason="a socket without a descriptor counts as 256 KiB")
 def test_closed_sockets_exceed_task_limit(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--allow-native", timeout="60s") as pool:
         pool.start_all()

@@ -45,6 +45,6 @@ def test_kernel_memory_exceeds_task_limit(is_control):
     check_program(SOCKET_PROGRAM, is_control)
 
 
-@pytest.mark.xfail(reason="only a control group accounts for all kernel memory", strict=False)
+@pytest.mark.xfail(reason="only a control group accounts for all kernel memory")
 def test_epoll_watches_exceed_task_limit(is_control):
     check_program(EPOLL_PROGRAM, is_control)

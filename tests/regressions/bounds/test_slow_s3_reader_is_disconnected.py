@@ -10,7 +10,7 @@ from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway
 
 
-@pytest.mark.xfail(strict=False, reason="the gateway cannot tell a very slow reader from a stalled one")
+@pytest.mark.xfail(reason="the gateway cannot tell a very slow reader from a stalled one")
 def test_slow_s3_reader_is_disconnected(is_control):
     with Pool(timeout="60s") as pool:
         pool.start_all()

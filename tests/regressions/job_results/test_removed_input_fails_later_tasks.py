@@ -53,7 +53,7 @@ def test_purged_input_fails_later_tasks(is_control):
     check_job_after(["--purge"], is_control)
 
 
-@pytest.mark.xfail(reason="retention does not spare the inputs of a job", strict=False)
+@pytest.mark.xfail(reason="retention does not spare the inputs of a job")
 def test_expired_input_fails_later_tasks(is_control):
     """The input is replaced, and expires while the task is queued. `--control` keeps the default retention."""
     with Pool("--labs=6", "--nodes-per-lab=1", "--allow-native", timeout="60s", is_json=False) as pool:
