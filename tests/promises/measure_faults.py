@@ -163,7 +163,7 @@ def measure_writer_forks(arguments: argparse.Namespace) -> None:
 
 def measure_repair(arguments: argparse.Namespace) -> None:
     """Destroys three replicas of the busiest owner's shard and nine random nodes, and retires them."""
-    with run_pool(LARGE_POOL_LAB_COUNT, split_record_count=2000) as pool:
+    with run_pool(LARGE_POOL_LAB_COUNT, split_record_count=2000, repair_grace_ms=15_000) as pool:
         run_bench(
             "run",
             "peak",

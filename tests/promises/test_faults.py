@@ -286,7 +286,7 @@ def test_a_liar_cannot_move_to_its_honest_sibling_before_its_audit_fails(start_p
 
 
 def test_retiring_a_tenth_of_the_nodes_restores_five_copies_and_reports_possible_loss(start_pool):
-    pool = start_pool(lab_count=15, split_record_count=20)
+    pool = start_pool(lab_count=15, split_record_count=20, repair_grace_ms=15_000)
     pool.run_load(owners=range(3))
     with pool.run_background_load(owners=range(15)):
         destroyed = pool.locate_shard()["replicas"][:3]
@@ -305,7 +305,7 @@ def test_retiring_a_tenth_of_the_nodes_restores_five_copies_and_reports_possible
 
 
 def test_range_without_a_copy_is_refused_until_its_owner_repairs_it(start_pool):
-    pool = start_pool()
+    pool = start_pool(repair_grace_ms=15_000)
     assert pool.get_client().record_operation(HOT_KEY | {"op": "put", "size": 16})["status"] == "ok"
     destroyed = pool.locate_shard()["replicas"]
     pool.kill_nodes(*destroyed)
@@ -313,7 +313,7 @@ def test_range_without_a_copy_is_refused_until_its_owner_repairs_it(start_pool):
     read = HOT_KEY | {"op": "get", "owner": 0}
     assert pool.get_client(1).record_operation(read)["status"] == "refused"
     assert "lab-00" in [problem["owner"] for problem in pool.list_problems("no_quorum")]
-    pool.get_client().run_command("repair", "--force")
+    pool.get_client().run_command("repair", "--force", "--timeout=90s")
     assert pool.get_client(1).record_operation(read)["status"] == "absent"
     assert "lab-00" in [problem["owner"] for problem in pool.list_problems("possible_loss")]
 

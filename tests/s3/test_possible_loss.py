@@ -8,7 +8,7 @@ from test_outage import locate_key, pause_nodes, wait_until
 
 
 def test_requests_that_depend_on_a_possible_loss_fail_until_it_is_accepted(tmp_path):
-    pool = Pool("possible-loss", tmp_path / "pool", "--labs=9")
+    pool = Pool("possible-loss", tmp_path / "pool", "--labs=9", "--limit=repair_grace_ms=15s")
     with pool, pool.start_gateway() as gateway:
         s3 = gateway.create_client(retries={"total_max_attempts": 1})
         pool.run_command("namespace", "create", "data")

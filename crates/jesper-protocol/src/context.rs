@@ -23,6 +23,7 @@ use crate::{
     disk_stalls::DiskStalls,
     divergence::Divergences,
     import_credit::ImportCredit,
+    lease::Lease,
     liveness::{Liveness, Urgency},
     membership_check::MembershipCheck,
     message::{PeerMessage, ShardMessage},
@@ -79,8 +80,7 @@ pub(crate) struct Context {
     pub peer_clocks: PeerClocks,
     /// The peers that have told this process which of its node's log positions they remember.
     pub compared_peers: foldhash::HashSet<NodeId>,
-    /// Whether more than half of the directory nodes have answered this process.
-    pub has_reached_directory_majority: bool,
+    pub lease: Lease,
     pub counters: Counters,
     pub import_credit: ImportCredit,
     pub outputs: VecDeque<Output>,
@@ -143,7 +143,7 @@ impl Context {
             is_own_tier_unknown: false,
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             unlogged_heads: UnloggedHeads::load(&ledger, now),
-            has_reached_directory_majority: false,
+            lease: Lease::new(now, u64::from_le_bytes(hash_value(&seed).as_chunks().0[0])),
             membership,
             membership_check: MembershipCheck::default(),
             ledger,

@@ -15,6 +15,7 @@ mod divergence;
 pub mod gossip;
 mod gossip_message;
 mod import_credit;
+mod lease;
 mod lineage_pages;
 mod link_repair;
 mod liveness;

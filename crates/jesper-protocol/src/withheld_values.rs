@@ -3,7 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use jesper_types::{Hash, LabId, NodeId, ShardId, Timestamp, wire::Record};
+use jesper_types::{
+    Hash, LabId, NodeId, ShardId, Timestamp,
+    fault_injection::{Rule, is_enforced},
+    wire::Record,
+};
 
 use crate::{SECOND, timer::has_elapsed};
 
@@ -72,6 +76,6 @@ impl WithheldValues {
     /// Returns whether any value of the shard is withheld from the lab.
     pub fn has_request(&self, key: (ShardId, LabId)) -> bool {
         let mut requests = self.0.get(&key).into_iter().flat_map(BTreeMap::values);
-        requests.any(|request| !request.value_hashes.is_empty())
+        requests.any(|request| !request.value_hashes.is_empty()) && is_enforced(Rule::WithholdValues)
     }
 }

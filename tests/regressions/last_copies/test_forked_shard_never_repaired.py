@@ -33,11 +33,13 @@ def check_repair(is_control):
             *(["evidence", "resume", id, "--force"] for id in evidence_ids),
             ["accept-loss"],
         ]
-        for _ in range(3):
+        # The forced seal waits 16.5 s for the leases of the retired replicas.
+        deadline = time.monotonic() + 90
+        while True:
             for arguments in recovery_commands:
                 pool.run_command(*arguments, config=pool.create_client("lab-00"), timeout="3s")
             answer = pool.get_value(ADDRESS, pool.create_client("lab-01"))
-            if answer[0] in (0, 3):
+            if answer[0] in (0, 3) or time.monotonic() > deadline:
                 break
         if answer != (0, "value"):
             return f"expected (0, 'value'), got {answer}"

@@ -14,7 +14,7 @@ ADDRESS = "lab-00:data/key"
 
 
 def check_scenario(is_control):
-    with Pool("--labs=12", "--nodes-per-lab=1", "--sponsor-count=2") as pool:
+    with Pool("--labs=12", "--nodes-per-lab=1", "--sponsor-count=2", "--limit=repair_grace_ms=15s") as pool:
         enable_firewall(pool)
         pool.start_all()
         pool.run_checked("namespace", "create", "data", "--shared")

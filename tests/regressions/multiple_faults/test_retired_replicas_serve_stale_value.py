@@ -15,7 +15,7 @@ ADDRESS = "lab-00:data/key"
 
 
 def check_retired_replicas(is_control, is_connected=False):
-    with Pool("--labs", 12) as pool:
+    with Pool("--labs", 12, "--limit=repair_grace_ms=15s") as pool:
         enable_firewall(pool)
         pool.start_all()
         pool.run_checked("namespace", "create", "data", "--shared")

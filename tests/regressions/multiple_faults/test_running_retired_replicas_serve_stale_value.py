@@ -5,8 +5,6 @@ It must not get their old value as current. `--control` stops them, and lets the
 
 import os
 
-import pytest
-
 from regressions.harness.membership import copy_lab_directory, require_lab_success
 from regressions.harness.network_faults import CLIENT_GROUP_ID, block_connections, enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
@@ -15,9 +13,8 @@ from regressions.harness.support import require_within
 ADDRESS = "lab-00:data/key"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_running_retired_replicas_serve_stale_value(is_control):
-    with Pool("--labs", 12) as pool:
+    with Pool("--labs", 12, "--limit=repair_grace_ms=15s") as pool:
         enable_firewall(pool)
         pool.start_all()
         pool.run_checked("namespace", "create", "data", "--shared")

@@ -49,7 +49,8 @@ impl Core {
             }
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
             PeerMessage::DiskStalled => context.disk_stalls.record_notice(from, context.now),
-            PeerMessage::Lease(_) | PeerMessage::RepairScan(_) => {}
+            PeerMessage::Lease(message) => context.handle_lease_message(from, message),
+            PeerMessage::RepairScan(_) => {}
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(request) => {
                 for answer in request.build_answers(&context.directory) {

@@ -220,6 +220,11 @@ impl Core {
         self.context.me
     }
 
+    /// Returns whether most directory nodes have recently confirmed that this node is not retired.
+    pub fn has_lease(&self) -> bool {
+        self.context.has_lease()
+    }
+
     pub fn ledger(&self) -> &Ledger {
         &self.context.ledger
     }
@@ -367,6 +372,7 @@ impl Core {
             ledger.appended_position(),
         );
         context.disk_stalls.remove_recovered_peers(&context.liveness);
+        context.renew_lease();
         let budget = context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL);
         context.transfer_budget.handle_tick(budget);
         context.penalized_labs = self.gossip.list_penalized_labs(context);

@@ -98,6 +98,7 @@ pub(crate) struct LocalShard {
     role: Role,
     /// The witnesses that this node collected before its latest term.
     witnesses: Vec<Signed<Witness>>,
+    witnessed_retirements: Option<witnesses::WitnessedRetirements>,
 }
 
 impl LocalShard {
@@ -130,6 +131,7 @@ impl LocalShard {
             queue: WriteQueue::default(),
             role: Role::Follower,
             witnesses: Vec::new(),
+            witnessed_retirements: None,
             shard,
         };
         gossip.list_evidence().for_each(|(evidence, _)| local.add_evidence(context, evidence));

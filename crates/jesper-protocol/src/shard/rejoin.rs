@@ -20,7 +20,7 @@ use crate::{
 };
 
 const REQUEST_INTERVAL: u64 = 400 * MILLISECOND;
-/// The requests that only the owner's nodes get, before all directory nodes do.
+/// After this many requests to the owner's nodes, the replica waits for a lease.
 const OWNER_REQUEST_COUNT: usize = 3;
 /// The value of a shard's metadata entry while `is_copy_erased` holds. Format versions 3 and 4 also have empty ones.
 const ERASED_COPY_MARK: &[u8] = &[1];
@@ -46,6 +46,8 @@ pub(crate) struct Rejoin {
     /// The members that have got a request in return for their own.
     requested_in_return: BTreeSet<NodeId>,
     retirement_request_count: usize,
+    /// The lease has expired, so the replica may have skipped a receipt.
+    has_lacked_lease: bool,
 }
 
 impl Rejoin {
@@ -118,13 +120,14 @@ impl Rejoin {
 impl LocalShard {
     /// A node of the owner never waits, because each quorum also has three replicas.
     pub(super) fn is_rejoining(&self, context: &Context) -> bool {
-        self.rejoin.is_pending() && self.get_replica_index(context).is_some()
+        (self.rejoin.is_pending() || context.has_lease_expired()) && self.get_replica_index(context).is_some()
     }
 
     /// Returns the lowest counter and promise for which this replica may vote in reads, if only a lack of space, or
     /// a promise made during it, keeps it from joining quorums. After catching up it would vote at most those, and a higher vote is always safe.
     pub(super) fn find_min_vote(&self, context: &Context) -> Option<(Counter, Term)> {
         if self.rejoin.may_be_retired
+            || context.has_lease_expired()
             || self.get_replica_index(context).is_none()
             || !self.lacks_space(context) && !self.has_early_promise(context)
         {
@@ -171,6 +174,11 @@ impl LocalShard {
     }
 
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
+        let has_lacked_lease =
+            std::mem::replace(&mut self.rejoin.has_lacked_lease, context.has_lease_expired());
+        if has_lacked_lease && self.can_join_quorum(context) && !self.is_owner(context) {
+            self.receipt_last_head(context);
+        }
         if !self.rejoin.is_pending() && !self.rejoin.is_marked() {
             return;
         }
@@ -193,7 +201,11 @@ impl LocalShard {
         }
         if !self.rejoin.is_pending() {
             if !self.rejoin.is_marked() {
-                self.rejoin = Rejoin { is_learner: self.rejoin.is_learner, ..Rejoin::default() };
+                self.rejoin = Rejoin {
+                    is_learner: self.rejoin.is_learner,
+                    has_lacked_lease: self.rejoin.has_lacked_lease,
+                    ..Rejoin::default()
+                };
             } else if self.is_checked_member(context)
                 && context.poll_interval(&mut self.rejoin.requested_at, REQUEST_INTERVAL)
             {
@@ -465,25 +477,21 @@ impl LocalShard {
 
     /// No node answers one that it knows to be retired. Only three retired replicas can form a quorum without a member
     /// that knows the forced seal, and before that seal the owner has asked half of the directory nodes.
+    /// A node of the owner may have missed the retirement too, so its answer counts only until a lease would expire.
     fn can_exclude_retirement(&self, context: &Context) -> bool {
         let has_answered = |node: &NodeId| context.liveness.has_answered(node);
-        context.has_reached_directory_majority
+        context.has_lease()
             || self.is_owner(context)
             || self.get_quorum_head(context).is_none()
             || context.membership.list_lab_nodes(&self.descriptor().owner).iter().any(has_answered)
     }
 
     fn probe_for_retirement(&mut self, context: &mut Context) {
-        let labs = context.membership.list_labs();
-        let directory_nodes = BTreeSet::from_iter(labs.flat_map(|lab| lab.list_directory_nodes()));
-        let mut silent_nodes = directory_nodes.clone();
-        silent_nodes.retain(|node| *node != context.me.node && !context.liveness.has_answered(node));
-        context.has_reached_directory_majority = 2 * silent_nodes.len() < directory_nodes.len();
         self.rejoin.retirement_request_count += 1;
-        // The delay keeps a pool's start from connecting every node to every directory node.
-        let asks_all_labs = self.rejoin.retirement_request_count > OWNER_REQUEST_COUNT;
-        silent_nodes.retain(|node| asks_all_labs || node.lab == self.descriptor().owner);
-        silent_nodes.into_iter().for_each(|node| context.probe_node(node));
+        context.lease.is_awaited |= self.rejoin.retirement_request_count > OWNER_REQUEST_COUNT;
+        for node in context.membership.list_directory_nodes(&self.descriptor().owner) {
+            context.probe_node(node);
+        }
     }
 }
 

@@ -1,18 +1,29 @@
 //! Before a forced seal that may lose values, the candidate asks the directory nodes whether they know a seal whose
 //! holders are all permanently removed. Their signed answers are the seal's witnesses.
+//! It then waits until the leases of retired replicas, which may still run elsewhere, have expired.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_types::*;
+use jesper_types::{
+    fault_injection::{Rule, is_enforced},
+    *,
+};
 
 use super::{
     LocalShard,
+    donors::has_lost_replica_majority,
     election::Election,
     placement::{is_permanently_removed, may_be_unknown_to_peers},
 };
 use crate::{SECOND, context::Context, message::ShardMessage};
 
 const WITNESS_TIMEOUT: u64 = 3 * SECOND;
+
+/// Shows that half of the directory nodes knew of `retired_count` retired replicas at `time`.
+pub(super) struct WitnessedRetirements {
+    retired_count: usize,
+    time: Timestamp,
+}
 
 impl LocalShard {
     /// Answers a request for a witness of `shard`, of which this node knows no seal.
@@ -43,8 +54,10 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn request_witnesses(&self, context: &mut Context) {
-        let Some(election) = self.role.as_candidate() else { return };
+    pub(super) fn request_witnesses(&mut self, context: &mut Context) {
+        self.start_lease_wait(context);
+        let is_waiting = self.get_remaining_lease_wait(context) > Some(0);
+        let Some(election) = self.role.as_candidate().filter(|_| !is_waiting) else { return };
         let median_time = compute_median_time(context, election);
         for node in self.list_consulted_directories(context) {
             if !election
@@ -69,6 +82,7 @@ impl LocalShard {
         !nodes.is_empty()
             && (2 * silent.len() > nodes.len()
                 || reachable_labs.len() > tolerated_count
+                || self.awaits_lease_expiry(context)
                 || self.select_witnesses(context, election).len()
                     < context.membership.count_required_witnesses())
     }
@@ -91,8 +105,53 @@ impl LocalShard {
             .collect()
     }
 
-    fn is_usable_witness(&self, context: &Context, witness: &Witness, median_time: Timestamp) -> bool {
+    /// Returns the time until no retired replica has a lease, or `None` if that wait has not started.
+    pub(super) fn get_remaining_lease_wait(&self, context: &Context) -> Option<u64> {
+        let witnessed = self.witnessed_retirements.as_ref()?;
+        let end = witnessed.time + context.membership.limits().get_lease_wait_us();
+        (witnessed.retired_count == self.count_retired_replicas(context))
+            .then(|| end.saturating_sub(context.now))
+    }
+
+    /// Returns whether retired replicas could still form a read quorum with a former writer and a liar. A replica with a
+    /// new incarnation has ended its earlier one itself.
+    fn awaits_lease_expiry(&self, context: &Context) -> bool {
+        has_lost_replica_majority(context, self.descriptor())
+            && self.count_retired_replicas(context) + 2 >= QUORUM_SIZE
+            && self.get_remaining_lease_wait(context) != Some(0)
+            && is_enforced(Rule::AwaitLeaseExpiry)
+    }
+
+    /// A lease needs more than half of the directory nodes, so none is renewed once half know of the retirements.
+    fn start_lease_wait(&mut self, context: &Context) {
+        let Some(election) = self.role.as_candidate() else { return };
+        if !self.awaits_lease_expiry(context) || self.get_remaining_lease_wait(context).is_some() {
+            return;
+        }
+        let nodes = self.list_consulted_directories(context);
+        let witnesses = nodes.iter().filter_map(|node| election.witnesses().get(node));
+        if 2 * witnesses.filter(|witness| self.covers_removals(context, witness)).count() >= nodes.len() {
+            let retired_count = self.count_retired_replicas(context);
+            self.witnessed_retirements = Some(WitnessedRetirements { retired_count, time: context.now });
+            let wait_seconds = context.membership.limits().get_lease_wait_us() / SECOND;
+            tracing::warn!(shard = ?self.shard.id, wait_seconds, "a forced seal waits for the leases of retired replicas");
+        }
+    }
+
+    fn count_retired_replicas(&self, context: &Context) -> usize {
+        self.descriptor()
+            .replicas
+            .iter()
+            .filter(|replica| context.membership.is_retired(&replica.node))
+            .count()
+    }
+
+    fn covers_removals(&self, context: &Context, witness: &Witness) -> bool {
         usize::from(witness.remaining_count) <= self.list_remaining_replicas(context).count()
+    }
+
+    fn is_usable_witness(&self, context: &Context, witness: &Witness, median_time: Timestamp) -> bool {
+        self.covers_removals(context, witness)
             && witness.signed_at.abs_diff(median_time) < MAX_WITNESS_SPREAD_US / 2
     }
 

@@ -303,6 +303,12 @@ impl LocalShard {
     }
 
     pub(super) fn describe_missing_quorum(&self, context: &Context) -> String {
+        if let Some(wait) = self.get_remaining_lease_wait(context).filter(|wait| *wait > 0) {
+            return format!(
+                "the shard's repair starts in {} s, once its retired replicas cannot be serving any more",
+                wait.div_ceil(crate::SECOND)
+            );
+        }
         let states = self.descriptor().replicas.map(|replica| {
             let state = match (context.is_down(&replica.node), self.has_full_disk(&replica)) {
                 (true, _) => "is unreachable",

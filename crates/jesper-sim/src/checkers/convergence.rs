@@ -65,7 +65,7 @@ impl Simulation {
             self.check_reported_losses(&self.merge_directories()?, &chains)?;
         }
         check_history(&self.history, &chains, self.config.threat, &self.membership, &self.verifier)?;
-        self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
+        self.wait_until(RETRY_INTERVAL, self.get_convergence_timeout(), |simulation| {
             simulation.resume_forked_shards(true);
             simulation.accept_total_losses();
             simulation.find_incomplete_copy(&chains)
@@ -106,7 +106,7 @@ impl Simulation {
         create_action: fn(&mut Self, Key) -> Action,
     ) -> CheckResult<BTreeMap<Key, usize>> {
         let mut succeeded = BTreeMap::new();
-        self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
+        self.wait_until(RETRY_INTERVAL, self.get_convergence_timeout(), |simulation| {
             simulation.resume_forked_shards(true);
             simulation.accept_total_losses();
             let mut calls = Vec::new();
@@ -133,6 +133,12 @@ impl Simulation {
 
     pub fn create_put_action(&mut self, key: Key) -> Action {
         Action::Write(self.create_put(key))
+    }
+
+    /// Adds the time for which a forced seal waits after two retirements.
+    fn get_convergence_timeout(&self) -> u64 {
+        let retired_count = self.nodes.iter().filter(|node| self.membership.is_retired(&node.id)).count();
+        CONVERGENCE_TIMEOUT + if retired_count >= 2 { self.config.limits.get_lease_wait_us() } else { 0 }
     }
 
     /// Does what an operator does for a shard that lost three replicas or its base, and of which no replica holds any head.

@@ -148,6 +148,10 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::VerifyOldLog => (Some("restore_two_replicas"), Property::Durability),
         Rule::ConfirmLateReceipts => (Some("restore_replica_before_last_receipt"), Property::Durability),
         Rule::ExcludeRetirement => (Some("restart_retired_replicas"), Property::Linearizability),
+        Rule::ExpireLease | Rule::AwaitLeaseExpiry => {
+            (Some("retire_running_replicas"), Property::Linearizability)
+        }
+        Rule::WithholdValues => (Some("fetch_audited_value_as_client"), Property::Convergence),
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
         Rule::RefuseLostRange => (Some("destroy_every_copy"), Property::Linearizability),
         Rule::RefuseAfterLoss => {

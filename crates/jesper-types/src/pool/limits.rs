@@ -15,7 +15,7 @@ pub struct Limits {
     /// A shard splits at this update rate.
     pub split_updates_per_second: u64,
     pub max_shards_per_owner: u64,
-    /// An unreachable replica is replaced after this time.
+    /// An unreachable replica is replaced after this time. It also determines [`Self::get_lease_period_us`].
     pub repair_grace_ms: u64,
     /// The bandwidth that one node spends on repair.
     pub repair_bytes_per_second: u64,
@@ -70,6 +70,17 @@ impl Default for TierTable {
 }
 
 impl Limits {
+    /// Returns how long a replica keeps voting after most directory nodes last confirmed that it is not retired.
+    /// The lower bound leaves a busy machine time for the renewal.
+    pub fn get_lease_period_us(&self) -> u64 {
+        self.repair_grace_ms.clamp(15_000, 600_000) * 1000
+    }
+
+    /// Returns how long a forced seal waits for such a lease. The margin covers clocks that run at different rates.
+    pub fn get_lease_wait_us(&self) -> u64 {
+        self.get_lease_period_us() * 11 / 10
+    }
+
     pub(super) fn validate(&self) -> Result<(), String> {
         // Durations are converted to microseconds and added to timestamps, which must not overflow.
         const MAX_DURATION_MS: u64 = 1 << 42;

@@ -51,7 +51,9 @@ fn range_with_lost_writes_is_refused_until_its_owner_accepts_the_loss() {
 /// The five replicas are a quorum of the sealed shard, which is the first one that a new client asks.
 #[test]
 fn retired_replicas_that_restart_stop_serving_their_old_state() {
-    let pool = TestPool::start_with(&DevLayout::new(8, 2));
+    let mut layout = DevLayout::new(8, 2);
+    layout.settings.limits.repair_grace_ms = 15_000;
+    let pool = TestPool::start_with(&layout);
     run_line(&pool, 0, "namespace create raw --shared").assert_success();
     run_line(&pool, 0, "put - lab-00:raw/key").assert_success();
     let replicas = pool.locate_replicas("lab-00:raw/key");
@@ -68,7 +70,7 @@ fn retired_replicas_that_restart_stop_serving_their_old_state() {
         delete_owner_state(&pool);
         output
     };
-    run_line(&pool, 0, "repair --force --timeout 20s").assert_success();
+    run_line(&pool, 0, "repair --force --timeout 60s").assert_success();
     read_as_new_client().assert_exit_code(3);
     pool.start_nodes(replicas).unwrap();
     wait_until("ten new clients in a row get the current state", || {

@@ -93,7 +93,9 @@ fn status_of_a_lab_reports_its_missing_copies_of_other_labs_shards() {
 
 #[test]
 fn status_reports_possible_loss_by_key_range_after_three_replicas_are_destroyed() {
-    let pool = start_pool_with_value(&DevLayout::new(9, 1));
+    let mut layout = DevLayout::new(9, 1);
+    layout.settings.limits.repair_grace_ms = 15_000;
+    let pool = start_pool_with_value(&layout);
     let destroyed = &pool.locate_replicas(ADDRESS)[..3];
     destroyed.iter().for_each(|node| node.kill().unwrap());
     for node in destroyed {

@@ -1,0 +1,174 @@
+//! Scenarios for the lease without which a replica stops voting.
+
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+
+use jesper_protocol::{PeerMessage, message::LeaseMessage};
+use jesper_types::{
+    KeyRange, NodeState,
+    wire::{Request, Response},
+};
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, ensure},
+    config::Config,
+    network::{Endpoint, Payload},
+    scheduler::SECOND,
+    simulation::Simulation,
+};
+
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    retire_running_replicas after use_twelve_labs,
+    resume_paused_retired_replicas after use_twelve_labs,
+    cut_off_shard_from_most_labs after use_twelve_labs,
+    renew_leases_through_own_lab after use_large_labs,
+];
+
+fn use_twelve_labs(config: &mut Config) {
+    config.node_counts.resize(12, 1);
+    config.limits.repair_grace_ms = [1000, 40_000][config.seed as usize % 2];
+}
+
+fn use_large_labs(config: &mut Config) {
+    (config.node_counts, config.limits.repair_grace_ms) = (vec![5; 7], 20_000);
+}
+
+/// Four replicas keep running in a partition with a node of the owner, which answers them. They are retired meanwhile.
+pub fn retire_running_replicas(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    partition_nodes(simulation, &[&replicas[1..], &writers[2..]].concat());
+    retire_and_write(simulation, &replicas[1..])?;
+    require_refused_votes(simulation, &replicas[1..])
+}
+
+/// Four replicas are paused and retired. A request for a vote is the first thing that each handles afterwards.
+pub fn resume_paused_retired_replicas(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    partition_nodes(simulation, &replicas[1..]);
+    let paused_until = simulation.scheduler.now + 100 * SECOND;
+    replicas[1..].iter().for_each(|&index| simulation.nodes[index].paused_until = paused_until);
+    retire_and_write(simulation, &replicas[1..])?;
+    simulation.run_for(paused_until.saturating_sub(simulation.scheduler.now + SECOND))?;
+    require_refused_votes(simulation, &replicas[1..])
+}
+
+/// A shard's members serve for most of the period without the other labs, then stop, and resume once those return.
+pub fn cut_off_shard_from_most_labs(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let period = simulation.config.limits.get_lease_period_us();
+    simulation.run_for(period)?;
+    simulation.connect_only(&[&replicas[..], &writers[..1]].concat());
+    simulation.run_for(period * 2 / 3)?;
+    require_service(simulation)?;
+    simulation.run_for(period / 3)?;
+    require_refused_votes(simulation, &replicas)?;
+    ensure!(
+        simulation.try_put()?.get_error().is_some(),
+        Durability,
+        "replicas without a lease saved a write"
+    );
+    simulation.heal_network();
+    simulation.run_for(3 * SECOND)?;
+    require_service(simulation)?;
+    simulation.finish_run()
+}
+
+/// Only directory nodes ask other labs, although one lab reports every node as retired. Another node does so only while
+/// its lab's directory nodes are down, and keeps its lease.
+pub fn renew_leases_through_own_lab(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let labs = Vec::from_iter(simulation.nodes.iter().map(|node| node.lab));
+    let all_keys = Vec::from_iter(simulation.nodes.iter().map(|node| node.id.key));
+    let (requesters, period) =
+        (Rc::new(RefCell::new(BTreeSet::new())), simulation.config.limits.get_lease_period_us());
+    let captured = requesters.clone();
+    simulation.network.rewrite = Some(Box::new(move |packet| {
+        if let (Endpoint::Node(from), Endpoint::Node(to), Payload::Peer(PeerMessage::Lease(message))) =
+            (packet.source, packet.destination, &mut packet.payload)
+            && labs[from] != labs[to]
+        {
+            match message {
+                LeaseMessage::Request { .. } => drop(captured.borrow_mut().insert(from)),
+                LeaseMessage::Answer { retired_keys, .. } if labs[from] == 1 => {
+                    retired_keys.clone_from(&all_keys)
+                }
+                LeaseMessage::Answer { .. } => {}
+            }
+        }
+    }));
+    let list_directory_nodes = |simulation: &Simulation, lab: usize| {
+        let nodes = simulation.membership.list_directory_nodes(&simulation.pool.labs[lab].id);
+        Vec::from_iter(nodes.iter().map(|node| simulation.node_indexes[node]))
+    };
+    let mut expected = BTreeSet::from_iter((0..7).flat_map(|lab| list_directory_nodes(simulation, lab)));
+    for _ in 0..2 {
+        for _ in 0..3 * period / SECOND {
+            simulation.run_for(SECOND)?;
+            let is_expired = simulation.list_cores().any(|(_, core)| !core.has_lease());
+            ensure!(!is_expired, Convergence, "a connected node has no lease");
+        }
+        let found = requesters.take();
+        ensure!(found == expected, Isolation, "{found:?} asked other labs, expected {expected:?}");
+        expected.extend((0..simulation.nodes.len()).filter(|&index| simulation.nodes[index].lab == 2));
+        for index in list_directory_nodes(simulation, 2) {
+            simulation.crash_node(index, true);
+            expected.remove(&index);
+        }
+    }
+    simulation.finish_run()
+}
+
+/// Cuts the links between `indexes` and all other nodes, including four that are added later.
+fn partition_nodes(simulation: &mut Simulation, indexes: &[usize]) {
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        (0..simulation.nodes.len() + 4).partition(|index| indexes.contains(index));
+    let [inside, outside] =
+        [inside, outside].map(|side| Vec::from_iter(side.into_iter().map(Endpoint::Node)));
+    simulation.block_links(&inside, &outside);
+    simulation.block_links(&outside, &inside);
+}
+
+/// Retires the nodes `indexes`, which never learn of it, and saves a write after the forced seal.
+fn retire_and_write(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+    let clients = Vec::from_iter((0..simulation.clients.len()).map(Endpoint::Client));
+    let cut_off = Vec::from_iter(simulation.list_endpoints().into_iter().filter(|endpoint| {
+        simulation.network.blocked_links.contains(&(*endpoint, Endpoint::Node(simulation.nodes.len())))
+    }));
+    simulation.block_links(&clients, &cut_off);
+    let processes = Vec::from_iter(
+        indexes
+            .iter()
+            .map(|&index| (simulation.nodes[index].process.take(), simulation.nodes[index].paused_until)),
+    );
+    indexes.iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Retired))?;
+    for (&index, (process, paused_until)) in indexes.iter().zip(processes) {
+        (simulation.nodes[index].process, simulation.nodes[index].paused_until) = (process, paused_until);
+    }
+    simulation.publish_membership(simulation.nodes.len() - 1);
+    simulation.require_put()?;
+    simulation.network.blocked_links.retain(|(source, _)| !clients.contains(source));
+    Ok(())
+}
+
+fn require_refused_votes(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+    let lab = simulation.membership.get_lab(&simulation.pool.labs[0].id).expect("lab 0 is a founder");
+    let shard = lab.first_descriptor.compute_id();
+    for &index in indexes {
+        let response = simulation.call_node(index, Request::Freshness { shard, range: KeyRange::full() })?;
+        let is_refused = matches!(response, Some(Response::Refused(_)));
+        ensure!(is_refused, Linearizability, "a replica that may be retired answered {response:?}");
+    }
+    Ok(())
+}
+
+fn require_service(simulation: &mut Simulation) -> CheckResult {
+    let has_failed =
+        simulation.try_put()?.get_error().is_some() || simulation.try_get()?.get_error().is_some();
+    ensure!(!has_failed, Convergence, "replicas that should have a lease refused a call");
+    Ok(())
+}

@@ -1,0 +1,47 @@
+# Retired replicas that keep running
+
+## Problem
+
+Four replicas in a partition are retired with `--force`, and the owner seals the shard and writes. A client that reaches only those four read the old value as current.
+[The bug's entry](bugs/running-retired-replicas-serve-stale-value.md) proves that a rule must give up either the repair, or reads from four isolated replicas for ever. A model that
+reviewed the design noted that no promise needs the second. So a replica's vote now needs a lease, and the forced seal outlasts it.
+
+## How to renew a lease
+
+A lease needs answers from more than half of the directory nodes, because a forced seal hears from half of them.
+
+| Option | Result |
+|---|---|
+| Every node asks them, as a starting replica did | 3,000 nodes with 91 further peers each (calculated). Queries of that pattern raised a node's peers from 80 to 157, and its machines' packets by 44%, in a run of 3,000 nodes |
+| Gossip carries the age of each lab's last confirmation | No new peers, but nothing can sign an age, so one lying neighbour renews every lease in its partition |
+| Directory nodes compare a checksum of the whole membership, and vouch for their labs | One lab with conflicting node lists, or one that keeps changing its list, would stop other labs' replicas |
+| **Directory nodes ask for their own lab's retired nodes, and pass on the remaining time** | Chosen. A lab already trusts its own nodes |
+
+A directory node keeps asking the same majority, plus three nodes, because one lying lab could otherwise deny its other nodes a lease. Any other node asks the pool only
+while all three directory nodes of its lab are silent. It does not when they answer without a lease: after a site's outage, all its nodes would then connect to every lab at once.
+
+`jesper-sim --nodes-per-lab N`, 60 labs, one run each. The second load phase of 10 s contains a renewal, and the idle phase none:
+
+| Nodes | Idle: messages/s per node, median and maximum | Peers | Load: messages/s | Peers |
+|---|---|---|---|---|
+| 300, of which 180 are directory nodes | 6.8, 15.0 | 20, 34 | 35.6, 58.9 | 107, 133 |
+| 600 | 8.4, 42.6 | 24, 41 | 18.3, 93.6 | 28, 139 |
+
+Only a directory node has the further 93 peers, with 2.5 messages a second on average (calculated), whatever the size of the labs. Any other node exchanges six messages within its lab
+every 75 to 150 s. I did not run the same commit without leases, or 3,000 nodes. A forced seal's wait makes a scenario with the default period take 3 to 12 s of CPU time.
+
+## The period
+
+It is `repair_grace_ms`, between 15 s and 10 minutes. A new limit would have changed the id of every pool. Tests set that limit as low as 500 ms, which a busy machine
+would miss. With 15 s, a renewal starts 11 s before the expiry. The upper bound keeps a pool with a grace period of days from waiting that long for a forced seal.
+
+## What does not wait
+
+- A forced seal after new disks alone, or with one retired replica. A node with a new incarnation has ended the old one itself, and one retired replica makes no read quorum with a liar and a former writer.
+- A process in its first period, if a node of the shard's owner answers. Otherwise three restarted replicas and their writer would need half of the pool. So retired replicas that restart beside
+  a node of the owner which missed the retirement can still vote for one period.
+
+## Checks
+
+`model/src/leases.rs` has 0.9 million states with three directory nodes and 41 million with four, and no violation. Each of its eight mutations violates it, such as dating an answer by its arrival.
+The scenario `retire_running_replicas` fails on 6 of 6 seeds without the expiry, and on 6 of 6 without the wait.
