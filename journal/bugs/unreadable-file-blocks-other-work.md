@@ -12,7 +12,7 @@
     still gets a retryable refusal, because a conflict would end its write.
   - A node of the owner leaves the size of such an expiry to the replicas, as it does for omitted links.
 - **Cost:** Such a put takes a history read and a second attempt. An erasure passes one unreadable key per pass over the release queue.
-- **Open:** The file itself is not repaired.
+- **Left open, and [fixed later](../damaged-stores.md) by replacing the store:** The file itself was not repaired.
   - Its purged values stay until the error ends, and so do earlier versions that only its records lead to: `test_unreadable_file_keeps_its_purged_value`. Replacing it
     would make a device's brief outage permanent, and it can hold head blocks and archive entries, which no peer supplies.
   - A replica cannot check an expiry of its versions, so it stays behind until others certify that commit: `test_unreadable_file_blocks_expiry_on_replica`. Skipping the

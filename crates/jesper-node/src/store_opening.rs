@@ -39,7 +39,7 @@ pub fn open_core(config: &NodeConfig, node_directory: &Path) -> Result<(Core, Pa
         tracing::warn!(%error, "cannot record which store the node uses");
     }
     for entry in ledger.list_quarantined_data() {
-        tracing::warn!(entry.directory, entry.cause, "data is quarantined until an operator deletes it");
+        tracing::warn!(entry.directory, entry.cause, "data is quarantined");
     }
     disk.create_subdirectory(JOBS_DIRECTORY).map_err(StoreError::Io)?;
     let opened_directory = disk.create_descriptor_path().map_err(StoreError::Io)?;

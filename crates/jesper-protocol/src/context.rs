@@ -81,6 +81,7 @@ pub(crate) struct Context {
     /// The peers that have told this process which of its node's log positions they remember.
     pub compared_peers: foldhash::HashSet<NodeId>,
     pub lease: Lease,
+    pub has_unreadable_file: bool,
     pub counters: Counters,
     pub import_credit: ImportCredit,
     pub outputs: VecDeque<Output>,
@@ -143,6 +144,7 @@ impl Context {
             is_own_tier_unknown: false,
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             unlogged_heads: UnloggedHeads::load(&ledger, now),
+            has_unreadable_file: false,
             lease: Lease::new(now, u64::from_le_bytes(hash_value(&seed).as_chunks().0[0])),
             membership,
             membership_check: MembershipCheck::default(),

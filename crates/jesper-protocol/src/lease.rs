@@ -72,6 +72,12 @@ impl Context {
             && is_enforced(Rule::ExpireLease)
     }
 
+    /// Returns whether this process has had a whole period to learn the pool's state, and is not cut off from it.
+    pub fn has_run_with_lease(&self) -> bool {
+        self.has_lease()
+            && self.has_elapsed(self.lease.started_at, self.membership.limits().get_lease_period_us())
+    }
+
     pub fn renew_lease(&mut self) {
         let renewal_interval = self.membership.limits().get_lease_period_us() / RENEWAL_DIVISOR;
         let own_nodes = self.membership.list_directory_nodes(&self.me.node.lab);

@@ -10,6 +10,7 @@ mod commit_pacer;
 mod context;
 mod copy_window;
 mod core;
+mod damaged_store;
 mod disk_stalls;
 mod divergence;
 pub mod gossip;

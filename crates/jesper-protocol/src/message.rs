@@ -175,6 +175,8 @@ pub struct Report {
     pub certified: Option<Arc<CertifiedHead>>,
     /// The last writer and the promised ones, except those that the sender finds down. `None` unless three replicas remain.
     pub reachable_writers: Option<Vec<jesper_types::NodeId>>,
+    /// Whether the sender's store has such a file, for which it may give up all its copies.
+    pub has_unreadable_file: bool,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -201,6 +201,11 @@ impl Directory {
         indexes.map(|&index| self.shards.keys()[index as usize])
     }
 
+    /// Returns the sealed and the newest shards of all owners, in the order of their addition from `start_index` on.
+    pub fn list_all_shards(&self, start_index: usize) -> impl Iterator<Item = Arc<Shard>> {
+        (start_index..self.shards.len()).map(|index| self.load_shard(index))
+    }
+
     /// Returns `id` and then the ids of its ancestors, nearest first.
     pub fn list_lineage_ids(&self, id: ShardId) -> impl Iterator<Item = ShardId> {
         std::iter::successors(Some(id), |id| {

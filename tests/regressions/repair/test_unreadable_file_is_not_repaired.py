@@ -5,8 +5,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.clock_faults import build_clock_environment
 from regressions.harness.disk_faults import count_occurrences, pause_process
 from regressions.harness.pool import Pool
@@ -15,6 +13,7 @@ from regressions.harness.support import describe_result, require_within, wait_un
 ADDRESS = "lab-00:data/key"
 # A replica settles its tail within 10 s.
 SETTLE_SECONDS = 11
+SHORT_GRACE_LAYOUT = ["--labs=6", "--nodes-per-lab=1", "--limit=repair_grace_ms=15s"]
 
 
 def inject_read_errors(pool, node, path):
@@ -128,37 +127,53 @@ def test_unreadable_file_blocks_retry_search(is_control):
         assert len(pool.query_checked("history", ADDRESS)) == 3
 
 
-@pytest.mark.xfail(reason="open bug", strict=True)
+def wait_for_replacement(pool, node):
+    """Starts `node` again once it stops, as its systemd unit does, and waits until it has erased its old store."""
+    assert wait_until(lambda: pool.processes[node].poll() is not None, 120), f"{node} keeps its damaged store"
+    pool.start_node(node)
+    quarantine = pool.get_data_directory(node) / "quarantine"
+    assert wait_until(lambda: (quarantine / "1").exists() and not any(quarantine.glob("*/*")), 120), (
+        f"{node} keeps its quarantine: {pool.describe_problems()}"
+    )
+
+
 def test_unreadable_file_keeps_its_purged_value(is_control):
-    with Pool(timeout="60s") as pool:
+    with Pool(*SHORT_GRACE_LAYOUT, timeout="60s") as pool:
         node = start_with_unreadable_file(pool, pool.nodes[1], is_control)
         initial_count = count_occurrences(pool, node, b"first")
         pool.run_checked("rm", "--purge", ADDRESS)
-        assert wait_until(lambda: count_occurrences(pool, node, b"first") < initial_count, 30), (
-            f"{node} keeps the value"
+        if not is_control:
+            wait_for_replacement(pool, node)
+        assert wait_until(lambda: count_occurrences(pool, node, b"first") == initial_count - 1, 30), (
+            f"expected {node} to keep all values but the purged one"
         )
 
 
-def check_expiry(node_index, stopped_count, is_control):
-    """Retention expires a version in the unreadable file, after which a put of a new key needs that node."""
-    with Pool(timeout="60s") as pool:
-        start_with_unreadable_file(pool, pool.nodes[node_index], is_control)
-        pool.save_value(ADDRESS, "second")
-        pool.stop_nodes(pool.nodes[2 : 2 + stopped_count])
-        pool.run_checked("namespace", "retention", "data", "5s")
+def check_expiry(pool):
+    """Retention expires the first version of the key, after which a put of a new key must succeed."""
+    pool.run_checked("namespace", "retention", "data", "5s")
 
-        def is_expired():
-            pool.run_command("gc", timeout="5s")
-            return any(row.get("state") == "purged" for row in pool.query_json("history", ADDRESS, timeout="5s"))
+    def is_expired():
+        pool.run_command("gc", timeout="5s")
+        return any(row.get("state") == "purged" for row in pool.query_json("history", ADDRESS, timeout="5s"))
 
-        assert wait_until(is_expired, 60, 1), f"expected an expired version; got {pool.describe_problems()}"
-        check_put(pool, "lab-00:data/new")
+    assert wait_until(is_expired, 60, 1), f"expected an expired version; got {pool.describe_problems()}"
+    check_put(pool, "lab-00:data/new")
 
 
 def test_unreadable_file_blocks_expiry_on_writer(is_control):
-    check_expiry(0, 0, is_control)
+    with Pool(timeout="60s") as pool:
+        start_with_unreadable_file(pool, pool.nodes[0], is_control)
+        pool.save_value(ADDRESS, "second")
+        check_expiry(pool)
 
 
-@pytest.mark.xfail(reason="a replica must read the expired versions to check their size", strict=False)
 def test_unreadable_file_blocks_expiry_on_replica(is_control):
-    check_expiry(1, 2, is_control)
+    """The replica must check the expiry, because two others are down by then."""
+    with Pool(*SHORT_GRACE_LAYOUT, timeout="60s") as pool:
+        node = start_with_unreadable_file(pool, pool.nodes[1], is_control)
+        pool.save_value(ADDRESS, "second")
+        if not is_control:
+            wait_for_replacement(pool, node)
+        pool.stop_nodes(pool.nodes[2:4])
+        check_expiry(pool)

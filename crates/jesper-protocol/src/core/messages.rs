@@ -50,7 +50,9 @@ impl Core {
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
             PeerMessage::DiskStalled => context.disk_stalls.record_notice(from, context.now),
             PeerMessage::Lease(message) => context.handle_lease_message(from, message),
-            PeerMessage::RepairScan(_) => {}
+            PeerMessage::RepairScan(message) => {
+                self.damaged_store.handle_message(context, &self.gossip, from, message)
+            }
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(request) => {
                 for answer in request.build_answers(&context.directory) {

@@ -30,6 +30,7 @@ use crate::{
     audit::Auditor,
     balancer::Balancer,
     context::{Context, Output, Statement},
+    damaged_store::DamagedStore,
     gossip::Gossip,
     link_repair::LinkRepair,
     message::{PeerMessage, ShardMessage},
@@ -57,6 +58,7 @@ pub struct Core {
     ages: AgeTracker,
     auditor: Auditor,
     link_repair: LinkRepair,
+    damaged_store: DamagedStore,
     balancer: Balancer,
     rollback: RollbackDetector,
     lifecycle: Lifecycle,
@@ -108,6 +110,7 @@ impl Core {
             gossip,
             auditor: Auditor::default(),
             link_repair: LinkRepair::default(),
+            damaged_store: DamagedStore::default(),
             balancer: Balancer::default(),
             lifecycle: Lifecycle::default(),
             change_waiters: Default::default(),
@@ -386,6 +389,7 @@ impl Core {
         self.ages.handle_tick(context, &self.shards);
         self.auditor.handle_tick(context, &self.shards);
         self.link_repair.handle_tick(context, &self.shards);
+        self.damaged_store.handle_tick(context, &self.gossip, &mut self.shards);
         self.balancer.handle_tick(context, &self.gossip, &mut self.shards);
         if context.poll_interval(&mut self.settled_at, SETTLE_POLL_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());

@@ -56,6 +56,11 @@ pub(super) struct TableRefill {
 }
 
 impl Gossip {
+    /// Returns whether this is a directory node that has caught up with its neighbours since it started.
+    pub(crate) fn has_whole_directory(&self) -> bool {
+        self.is_directory_node && self.refill.is_finished
+    }
+
     /// Records the size of `shard` at the certified `head`, whose tree the ledger holds.
     pub(crate) fn report_shard_size(&mut self, context: &Context, shard: &Shard, head: &Arc<CertifiedHead>) {
         let counter = head.head.counter;

@@ -396,6 +396,7 @@ impl LocalShard {
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
             certified: self.get_certified(context).filter(|_| is_durable).cloned(),
             reachable_writers: self.list_reachable_writers(context),
+            has_unreadable_file: context.has_unreadable_file,
         })
     }
 

@@ -22,6 +22,7 @@ mod leadership;
 mod lost_values;
 mod minimal_repair;
 mod move_backoff;
+mod other_copies;
 mod page_records;
 mod placement;
 mod promise_state;
@@ -64,8 +65,8 @@ use self::{
     resumption::ResumeRequests, role::Role, unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
 };
 pub(crate) use self::{
-    donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, read_barriers::BarrierRequest,
-    write_queue::MAX_COMMIT_MUTATIONS,
+    donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, placement::is_permanently_removed,
+    read_barriers::BarrierRequest, write_queue::MAX_COMMIT_MUTATIONS,
 };
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 

@@ -302,7 +302,7 @@ impl LocalShard {
 }
 
 /// Returns whether `member` is retired or has a later incarnation, so that it never joins a quorum again.
-pub(super) fn is_permanently_removed(context: &Context, member: &Member) -> bool {
+pub fn is_permanently_removed(context: &Context, member: &Member) -> bool {
     context.membership.is_retired(&member.node)
         || context.membership.get_member(&member.node).incarnation > member.incarnation
 }

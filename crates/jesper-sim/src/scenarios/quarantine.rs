@@ -1,7 +1,7 @@
 //! Scenarios for data that a node must keep, and for a copy that does not fit.
 
 use jesper_protocol::{ShardMessage, message::FetchReply};
-use jesper_store::Disk;
+use jesper_store::{Disk, FileInfo};
 use jesper_types::{
     NodeState, Operation,
     wire::{Request, ResumePolicy},
@@ -11,14 +11,27 @@ use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
+    config::Config,
     liar::carries_commits,
     scheduler::SECOND,
     simulation::Simulation,
     workload::create_key,
 };
 
-pub(super) const SCENARIOS: &[super::Scenario] =
-    list_scenarios![abandon_write_on_intact_disks, drain_to_small_disk];
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![abandon_write_on_intact_disks, drain_to_small_disk,
+purge_value_in_unreadable_files after set_short_grace_period,
+keep_store_while_replica_is_down after set_short_grace_period,
+keep_store_after_brief_read_errors after set_short_grace_period,
+keep_quarantine_without_fifth_copy after set_short_grace_period,
+keep_quarantine_with_last_copies after set_short_grace_period,
+];
+
+const PURGED_VALUE: &[u8] = &[0xa7; 20_000];
+
+/// No lab is spare, so a replica that is down is not replaced.
+fn set_short_grace_period(config: &mut Config) {
+    (config.node_counts, config.limits.repair_grace_ms) = (vec![3, 1, 1, 1, 1, 1], 15_000);
+}
 
 /// The three holders of a saved write take new incarnations with their data intact. The other two never get it,
 /// and the operator forces the seal while the holders are cut off.
@@ -52,6 +65,7 @@ pub fn abandon_write_on_intact_disks(
         simulation.run_for(SECOND)?;
     }
     simulation.require_forced_seal()?;
+    simulation.run_for(simulation.config.limits.get_lease_period_us() * 5 / 4)?;
     for &index in &replicas[..3] {
         let mut archive = [0; 3072];
         let file = simulation.nodes[index].disk.open_file("quarantine/1/records.tar");
@@ -92,6 +106,157 @@ pub fn drain_to_small_disk(simulation: &mut Simulation, Roles { replicas, .. }: 
     let has_moved = shard.descriptor.has_replica_node(&simulation.nodes[small + 1].id);
     ensure!(has_moved, Convergence, "the drain does not use the node that has space");
     simulation.finish_run()
+}
+
+/// The file with a purged value is unreadable on two replicas. They must be replaced one after the other.
+pub fn purge_value_in_unreadable_files(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    purge_unreadable_value(simulation, &replicas[..2])?;
+    wait_for_erasure(simulation, &replicas[..2])?;
+    let successions = simulation.list_successions(&simulation.merge_directories()?);
+    let is_forced = successions.iter().any(|succession| succession.is_forced());
+    ensure!(!is_forced, Durability, "two replicas gave up their copies together");
+    simulation.finish_run()
+}
+
+/// A damaged store stays in use while its shard needs it.
+pub fn keep_store_while_replica_is_down(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    simulation.crash_node(replicas[1], true);
+    purge_unreadable_value(simulation, &replicas[..1])?;
+    require_kept_store(simulation, replicas[0])?;
+    simulation.start_node(replicas[1])?;
+    wait_for_erasure(simulation, &replicas[..1])?;
+    simulation.finish_run()
+}
+
+/// The file is readable again before `repair_grace_ms` has passed.
+pub fn keep_store_after_brief_read_errors(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let files = purge_unreadable_value(simulation, &replicas[..1])?;
+    let get_ledger = |simulation: &Simulation| {
+        simulation.get_core(replicas[0]).map(|core| core.ledger().find_unreadable_file())
+    };
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        Ok(get_ledger(simulation).flatten().is_none().then_some("no read has failed"))
+    })?;
+    simulation.run_for(10 * SECOND)?;
+    for (name, bytes) in files {
+        let file = simulation.nodes[replicas[0]].disk.open_file(&name).expect("no compaction can read it");
+        file.write_at(&bytes, 0).expect("the disk has space");
+    }
+    require_kept_store(simulation, replicas[0])?;
+    wait_for_erasure(simulation, &replicas[..1])
+}
+
+/// Another replica stays down after the damage, so the shard has four copies.
+pub fn keep_quarantine_without_fifth_copy(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    put_value(simulation, PURGED_VALUE.to_vec())?;
+    simulation.run_for(SECOND)?;
+    quarantine_store(simulation, replicas[0])?;
+    simulation.crash_node(replicas[1], true);
+    purge_value(simulation)?;
+    require_kept_quarantine(simulation, replicas[0])?;
+    simulation.start_node(replicas[1])?;
+    wait_for_erasure(simulation, &replicas[..1])?;
+    simulation.finish_run()
+}
+
+/// All five stores are damaged. The range has five copies again once the operator has emptied it.
+pub fn keep_quarantine_with_last_copies(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    put_value(simulation, PURGED_VALUE.to_vec())?;
+    simulation.run_for(SECOND)?;
+    simulation.history.iter_mut().for_each(|call| call.outcome = None);
+    simulation.allow_lost_writes();
+    replicas.iter().try_for_each(|&index| quarantine_store(simulation, index))?;
+    for _ in 0..2 {
+        require_kept_quarantine(simulation, replicas[0])?;
+        simulation.require_put()?;
+    }
+    simulation.require_forced_seal()
+}
+
+/// Saves a value, makes its segment unreadable on the nodes `indexes`, and purges it. Returns those files' contents.
+fn purge_unreadable_value(
+    simulation: &mut Simulation,
+    indexes: &[usize],
+) -> CheckResult<Vec<(String, Vec<u8>)>> {
+    put_value(simulation, PURGED_VALUE.to_vec())?;
+    (0..20).try_for_each(|index| put_value(simulation, vec![index; 10_000]))?;
+    simulation.run_for(15 * SECOND)?;
+    let mut contents = Vec::new();
+    for &index in indexes {
+        let node = &mut simulation.nodes[index];
+        (node.has_flipped_bits, node.has_lost_data) = (true, true);
+        for FileInfo { name, length } in node.disk.list_files().expect("the disk has no faults") {
+            let mut bytes = vec![0; length as usize];
+            let result = node.disk.open_file(&name).and_then(|file| file.read_at(&mut bytes, 0));
+            if result.is_ok() && bytes.windows(PURGED_VALUE.len()).any(|window| window == PURGED_VALUE) {
+                (0..length)
+                    .step_by(4096)
+                    .for_each(|offset| node.disk.add_bad_block(&name, offset).expect("it exists"));
+                contents.push((name, bytes));
+            }
+        }
+    }
+    ensure!(contents.len() == indexes.len(), Robustness, "{} files hold the value", contents.len());
+    purge_value(simulation).map(|()| contents)
+}
+
+fn purge_value(simulation: &mut Simulation) -> CheckResult {
+    let create_purge = |simulation: &mut Simulation, key| {
+        Action::Write(Write { operation: Operation::Purge, ..simulation.create_put(key) })
+    };
+    simulation.require_call(create_purge).map(drop)
+}
+
+fn quarantine_store(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.crash_node(index, true);
+    simulation.nodes[index].has_lost_data = true;
+    simulation.nodes[index].disk.create_file("damaged").expect("the disk has no faults");
+    simulation.start_node(index)
+}
+
+fn require_kept_store(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.run_for(120 * SECOND)?;
+    let is_kept = simulation.get_core(index).is_some_and(|core| core.ledger().incarnation() == 0);
+    ensure!(is_kept, Durability, "Node({index}) has given up its store");
+    Ok(())
+}
+
+fn require_kept_quarantine(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.run_for(120 * SECOND)?;
+    let is_kept = count_quarantined_bytes(simulation, index) > PURGED_VALUE.len() as u64;
+    ensure!(is_kept, Durability, "Node({index}) has erased a copy that may be needed");
+    Ok(())
+}
+
+fn count_quarantined_bytes(simulation: &Simulation, index: usize) -> u64 {
+    let files = simulation.nodes[index].disk.list_files_in("quarantine/1").expect("the disk has no faults");
+    files.iter().map(|file| file.length).sum()
+}
+
+fn wait_for_erasure(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+    simulation.wait_until(SECOND, 180 * SECOND, |simulation| {
+        let keeps_data = |index: &&usize| {
+            simulation.nodes[**index].disk.contains_bytes(PURGED_VALUE)
+                || count_quarantined_bytes(simulation, **index) > 0
+                || simulation.get_core(**index).is_none_or(|core| !core.get_status().quarantine.is_empty())
+        };
+        Ok(indexes.iter().find(keeps_data).map(|index| format!("Node({index}) keeps a purged value")))
+    })
 }
 
 pub(super) fn put_value(simulation: &mut Simulation, value: Vec<u8>) -> CheckResult {

@@ -8,10 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{Counter, ShardId, encode};
 
 use super::{Ledger, RecordLocation, StoredRecord};
+use crate::log::quarantine::ARCHIVE_FILE;
 use crate::log::{Extent, FileOperation};
 use crate::{DiskFile, ReadError, StoreError};
 
-const ARCHIVE_FILE: &str = "records.tar";
 /// Precedes the log position in the metadata key of each [`PendingCopy`].
 const PENDING_COPY_PREFIX: &[u8] = b"abandoned/";
 /// An upper bound for the tar headers and the padding of one record's three files, and for the archive's end.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use jesper_types::{Descriptor, RecordHeader, ShardId};
 
 use super::{ChainLink, Ledger, RecordLocation, StoredRecord};
-use crate::ReadError;
 use crate::log::EntryKind;
+use crate::{ReadError, StoreError};
 
 /// Further corrupt values are reported by a later pass.
 const MAX_CORRUPT_VALUES: usize = 1024;
@@ -62,6 +62,31 @@ impl Ledger {
         if !self.state.shards[shard_id].keeps_values {
             self.scrubber.erasure_ends.insert(*shard_id, self.durable_position());
         }
+    }
+
+    /// Returns the name of a segment whose reads have failed and still do. It blocks on the disk if any have failed.
+    pub fn find_unreadable_file(&self) -> Option<String> {
+        self.log.find_unreadable_file()
+    }
+
+    /// Stops the node, whose next start moves the whole store to the quarantine.
+    pub fn report_damage(&self, cause: String) {
+        self.note_damage(&StoreError::Damaged(cause));
+    }
+
+    /// Returns whether the quarantine holds damaged data that is not being erased.
+    pub fn has_erasable_quarantine(&self) -> bool {
+        self.log.has_erasable_quarantine()
+    }
+
+    /// The caller must know that the damaged data in the quarantine holds no needed copy.
+    pub fn start_quarantine_erasure(&mut self) -> std::io::Result<()> {
+        self.log.start_quarantine_erasure()
+    }
+
+    /// Removes up to `file_count` files, if an erasure has started.
+    pub fn continue_quarantine_erasure(&mut self, file_count: usize) -> std::io::Result<()> {
+        self.log.continue_quarantine_erasure(file_count)
     }
 
     /// Returns the corrupt values found since the last call. Each pass reports those still unrepaired.

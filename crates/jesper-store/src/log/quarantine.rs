@@ -1,4 +1,5 @@
-//! The quarantine: numbered subdirectories with data that the node cannot use. Only an operator deletes them.
+//! The quarantine: numbered subdirectories with data that the node cannot use.
+//! The node erases damaged data once the pool has its copies again. Only an operator deletes abandoned writes.
 
 use std::io::{self, ErrorKind};
 
@@ -15,9 +16,22 @@ pub(crate) const QUARANTINE_DIRECTORY: &str = "quarantine";
 const CAUSE_FILE: &str = "cause";
 const MAX_SMALL_FILE_BYTES: u64 = 512;
 
-/// The subdirectories, each with the path of its largest file.
+pub(crate) const ARCHIVE_FILE: &str = "records.tar";
+/// Starts the cause of an archive that holds a damaged shard. Any other archive holds the last copies of its writes.
+pub(crate) const DAMAGED_SHARD_PREFIX: &str = "shard ";
+
 #[derive(Default)]
-pub(super) struct Quarantine(Vec<(QuarantinedData, String)>);
+pub(super) struct Quarantine {
+    entries: Vec<Entry>,
+    /// The files that are being erased, from the last one to the first.
+    erased_paths: Vec<String>,
+}
+
+struct Entry {
+    data: QuarantinedData,
+    largest_path: String,
+    is_erasable: bool,
+}
 
 impl Quarantine {
     pub fn load(disk: &dyn Disk) -> io::Result<Self> {
@@ -29,20 +43,27 @@ impl Quarantine {
             let Some(largest) = files.iter().max_by_key(|file| file.length) else { continue };
             let cause = read_cause(disk, files.iter().find(|file| file.name.ends_with(CAUSE_FILE)));
             let byte_count = files.iter().map(|file| file.length).sum();
-            entries.push((QuarantinedData { directory, byte_count, cause }, largest.name.clone()));
+            let has_archive = files.iter().any(|file| file.name.ends_with(ARCHIVE_FILE));
+            let is_erasable =
+                name.parse::<u32>().is_ok() && (!has_archive || cause.starts_with(DAMAGED_SHARD_PREFIX));
+            let data = QuarantinedData { directory, byte_count, cause };
+            entries.push(Entry { data, largest_path: largest.name.clone(), is_erasable });
         }
-        Ok(Self(entries))
+        Ok(Self { entries, erased_paths: Vec::new() })
     }
 
     /// Checks one file per subdirectory, because listing thousands of segments would delay the node.
     pub fn remove_deleted_entries(&mut self, disk: &dyn Disk) {
-        self.0.retain(|(_, path)| {
-            !disk.open_file(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        self.entries.retain(|entry| {
+            !self.erased_paths.is_empty()
+                || !disk
+                    .open_file(&entry.largest_path)
+                    .is_err_and(|error| error.kind() == ErrorKind::NotFound)
         });
     }
 
     pub fn list_entries(&self) -> impl Iterator<Item = &QuarantinedData> {
-        self.0.iter().map(|(entry, _)| entry)
+        self.entries.iter().map(|entry| &entry.data)
     }
 }
 
@@ -64,6 +85,38 @@ impl SegmentLog {
             return Err(error);
         }
         Ok(file.sync().and_then(|()| self.disk.sync_subdirectory(&directory))?)
+    }
+
+    pub(crate) fn has_erasable_quarantine(&self) -> bool {
+        self.quarantine.erased_paths.is_empty()
+            && self.quarantine.entries.iter().any(|entry| entry.is_erasable)
+    }
+
+    pub(crate) fn start_quarantine_erasure(&mut self) -> io::Result<()> {
+        let mut paths = Vec::new();
+        for Entry { data, .. } in self.quarantine.entries.iter().filter(|entry| entry.is_erasable) {
+            let mut files = self.disk.list_files_in(&data.directory)?;
+            // The cause is erased last, because it shows that the rest may be.
+            files.sort_by_key(|file| file.name != CAUSE_FILE);
+            paths.extend(files.iter().map(|file| format!("{}/{}", data.directory, file.name)));
+        }
+        self.quarantine.erased_paths = paths;
+        Ok(())
+    }
+
+    /// Removes up to `file_count` files. After an error or a restart, a later erasure removes the rest.
+    pub(crate) fn continue_quarantine_erasure(&mut self, file_count: usize) -> io::Result<()> {
+        let paths = &mut self.quarantine.erased_paths;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let batch = paths.split_off(paths.len().saturating_sub(file_count));
+        let result = batch.iter().rev().try_for_each(|path| self.disk.remove_file(path));
+        if result.is_err() || paths.is_empty() {
+            paths.clear();
+            self.load_quarantine()?;
+        }
+        result
     }
 
     pub(crate) fn load_quarantine(&mut self) -> io::Result<()> {

@@ -180,14 +180,28 @@ impl SegmentLog {
         let mut open_files = self.open_files.borrow_mut();
         let file = open_files.open_file(name, |name| self.disk.open_file(name));
         let result = file.and_then(|file| read_with_filler(file, output, start_offset));
-        // `Other` is a media error in a file without a readable block. No system call returns that kind.
-        let is_disk_error =
-            |error: &std::io::Error| is_media_error(error) || error.kind() == ErrorKind::Other;
+        if result.as_ref().is_err_and(is_disk_error) {
+            segment.inspect(|segment| segment.failed_read_offset.set(Some(start_offset)));
+        }
         if result.as_ref().map_or_else(is_disk_error, |bad_blocks| !bad_blocks.is_empty()) {
             self.read_error_count.set(self.read_error_count.get() + 1);
         }
         result.map_err(|error| describe_read_error(&name.to_string(), error))?;
         Ok(extent)
+    }
+
+    /// Repeats the reads that have failed, and returns the name of a segment that is still unreadable.
+    pub(crate) fn find_unreadable_file(&self) -> Option<String> {
+        self.segments.iter().find_map(|segment| {
+            let offset = segment.failed_read_offset.take().or((segment.failed_copy_count > 0).then_some(0))?;
+            let result = self.disk.open_file(&segment.name.to_string()).and_then(|file| {
+                file.evict_pages();
+                read_with_filler(&*file, &mut [0], offset)
+            });
+            result.err().filter(is_disk_error)?;
+            segment.failed_read_offset.set(Some(offset));
+            Some(segment.name.to_string())
+        })
     }
 
     /// Replaces `output` with up to `max_length` bytes from `position`.
@@ -202,6 +216,11 @@ impl SegmentLog {
         output.truncate((extent.end - position) as usize);
         Ok(())
     }
+}
+
+/// `Other` is a media error in a file without a readable block. No system call returns that kind.
+fn is_disk_error(error: &std::io::Error) -> bool {
+    is_media_error(error) || error.kind() == ErrorKind::Other
 }
 
 pub(super) fn describe_read_error(segment_name: &str, error: std::io::Error) -> StoreError {

@@ -3,6 +3,7 @@
 //! A plain segment stores its range contiguously. A packed segment, which compaction writes, stores
 //! an extent map followed by the extents that are still live, so positions never change.
 
+use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
 
@@ -72,6 +73,8 @@ pub(super) struct Segment {
     pub purged_location: Option<u64>,
     /// The compactions that have failed to read this file since the log was opened.
     pub failed_copy_count: u64,
+    /// The file offset of a read that has failed although its blocks do not count as corrupt.
+    pub failed_read_offset: Cell<Option<u64>>,
 }
 
 impl Segment {
@@ -88,6 +91,7 @@ impl Segment {
             hole_bytes: 0,
             purged_location: None,
             failed_copy_count: 0,
+            failed_read_offset: Cell::new(None),
         }
     }
 

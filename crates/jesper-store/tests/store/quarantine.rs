@@ -97,6 +97,28 @@ fn abandoned_records_are_archived_or_else_not_dropped() {
         Vec::from_iter(values.map(|entry| std::io::read_to_string(entry).unwrap())),
         ["tail", "settled"]
     );
+    erase_quarantine(&mut node.ledger);
+    assert_eq!(read_files(&node.disk, &node.ledger.list_quarantined_data().pop().unwrap().directory), files);
+}
+
+fn erase_quarantine(ledger: &mut Ledger) {
+    ledger.start_quarantine_erasure().unwrap();
+    ledger.continue_quarantine_erasure(usize::MAX).unwrap();
+}
+
+#[test]
+fn an_interrupted_erasure_of_a_damaged_store_is_repeated() {
+    let mut node = create_populated_node();
+    flip_bit(&node.disk, "checkpoint", 30);
+    node.ledger = start_ledger(&node.disk).unwrap();
+    node.ledger.start_quarantine_erasure().unwrap();
+    node.ledger.continue_quarantine_erasure(1).unwrap();
+    node.restart_after_power_loss();
+    assert!(node.ledger.has_erasable_quarantine());
+    erase_quarantine(&mut node.ledger);
+    assert!(
+        read_files(&node.disk, "quarantine/1").is_empty() && node.ledger.list_quarantined_data().is_empty()
+    );
 }
 
 #[test]

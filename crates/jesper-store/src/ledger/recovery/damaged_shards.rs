@@ -8,6 +8,7 @@ use jesper_types::{Descriptor, ShardId};
 use crate::StoreError;
 use crate::ledger::shard::TailCommit;
 use crate::ledger::{Ledger, StoredRecord};
+use crate::log::quarantine::DAMAGED_SHARD_PREFIX;
 use crate::log::{EntryKind, Extent};
 
 /// Per shard, the log positions of the commits or records that are corrupt.
@@ -83,8 +84,10 @@ impl Ledger {
     pub(super) fn quarantine_damaged_shards(&mut self, damaged: &DamagedShards) -> Result<(), StoreError> {
         for (shard_id, extents) in &damaged.0 {
             let extents = Vec::from_iter(extents.iter().map(|&(start, end)| start..end));
-            let cause =
-                format!("shard {shard_id} has a corrupt record near log position {}", extents[0].start);
+            let cause = format!(
+                "{DAMAGED_SHARD_PREFIX}{shard_id} has a corrupt record near log position {}",
+                extents[0].start
+            );
             let locations = self.list_abandoned_records(
                 shard_id,
                 |_| true,

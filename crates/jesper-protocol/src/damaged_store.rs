@@ -1,0 +1,179 @@
+//! Removes damaged data, which no purge reaches, once other nodes hold every copy that it may contain.
+//!
+//! A store with a file that stays unreadable moves to the quarantine, and the node copies its shards again. A quarantine
+//! cannot show which shards it holds, so a directory node of the lab searches the pool's lineages for them.
+
+use std::collections::BTreeMap;
+
+use jesper_types::*;
+use rand::seq::IndexedRandom;
+
+use crate::{
+    MILLISECOND, SECOND,
+    context::Context,
+    gossip::Gossip,
+    message::{PeerMessage, RepairScanMessage},
+    shard::{LocalShard, has_lost_replica_majority, is_permanently_removed},
+};
+
+const ROUNDS_PER_LEASE_PERIOD: u64 = 8;
+/// The co-replicas' reports count for this long after the start of a round.
+const REPORT_LIFETIME: u64 = 2 * SECOND;
+const SHARDS_PER_SCAN_STEP: usize = 256;
+const ERASED_FILES_PER_TICK: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct DamagedStore {
+    round_started_at: Timestamp,
+    /// The co-replicas have been asked for reports in this round, and nothing has been decided from those.
+    awaits_reports: bool,
+    unreadable_file: Option<(String, Timestamp)>,
+    scan: Option<Scan>,
+}
+
+struct Scan {
+    directory_node: NodeId,
+    next_index: u64,
+    requested_at: Timestamp,
+}
+
+impl DamagedStore {
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        gossip: &Gossip,
+        shards: &mut BTreeMap<ShardId, LocalShard>,
+    ) {
+        log_erasure_error(context.ledger.continue_quarantine_erasure(ERASED_FILES_PER_TICK));
+        let interval = context.membership.limits().get_lease_period_us() / ROUNDS_PER_LEASE_PERIOD;
+        if context.poll_interval(&mut self.round_started_at, interval) {
+            self.start_round(context, shards);
+        }
+        if let Some(scan) = self.scan.as_ref().filter(|scan| scan.directory_node == context.me.node) {
+            let answer = scan_shards(context, gossip, context.me, scan.next_index);
+            self.handle_message(context, gossip, context.me.node, answer);
+        }
+        self.awaits_reports &= !context.has_elapsed(self.round_started_at, REPORT_LIFETIME);
+        if !self.awaits_reports
+            || !shards.values().all(|local| local.has_other_copies(context, self.round_started_at))
+        {
+            return;
+        }
+        self.awaits_reports = false;
+        if let Some(name) = self.find_overdue_file(context) {
+            context.ledger.report_damage(format!("no block of {name} has been readable for repair_grace_ms"));
+        } else if shards.values().all(|local| local.is_complete_if_replica(context))
+            && let Some(&directory_node) =
+                context.membership.list_directory_nodes(&context.me.node.lab).choose(&mut context.rng)
+        {
+            self.request_scan(context, directory_node, 0);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        gossip: &Gossip,
+        from: NodeId,
+        message: RepairScanMessage,
+    ) {
+        let is_awaited = |scan: &mut Scan, index| (scan.directory_node, scan.next_index) == (from, index);
+        match message {
+            RepairScanMessage::Request { incarnation, index } if from.lab == context.me.node.lab => {
+                let answer = scan_shards(context, gossip, Member { node: from, incarnation }, index);
+                context.send_message(from, PeerMessage::RepairScan(answer));
+            }
+            RepairScanMessage::Repaired { index, next_index }
+                if self.scan.take_if(|scan| is_awaited(scan, index)).is_some() =>
+            {
+                match next_index {
+                    Some(next_index) => self.request_scan(context, from, next_index),
+                    None => {
+                        tracing::info!(
+                            "the shards have five copies again; erasing the damaged data in the quarantine"
+                        );
+                        log_erasure_error(context.ledger.start_quarantine_erasure());
+                    }
+                }
+            }
+            RepairScanMessage::Unrepaired => drop(self.scan.take_if(|scan| scan.directory_node == from)),
+            _ => {}
+        }
+    }
+
+    fn start_round(&mut self, context: &mut Context, shards: &mut BTreeMap<ShardId, LocalShard>) {
+        self.scan.take_if(|scan| context.has_elapsed(scan.requested_at, REPORT_LIFETIME));
+        let since = self.unreadable_file.take().map_or(context.now, |(_, since)| since);
+        self.unreadable_file = context.ledger.find_unreadable_file().map(|name| (name, since));
+        context.has_unreadable_file = self.unreadable_file.is_some();
+        // By then the members of each shard that names this node have contacted it, unless all of them are down.
+        let may_erase =
+            self.scan.is_none() && context.ledger.has_erasable_quarantine() && context.has_run_with_lease();
+        self.awaits_reports = may_erase || self.find_overdue_file(context).is_some();
+        if self.awaits_reports {
+            shards.values_mut().for_each(|local| local.request_copy_reports(context));
+        }
+    }
+
+    /// Returns the file for which the store must be replaced, unless the lab has no space for the second copies.
+    fn find_overdue_file(&self, context: &Context) -> Option<&str> {
+        let (name, since) = self.unreadable_file.as_ref()?;
+        let (limits, me) = (context.membership.limits(), context.me.node);
+        let timeout = limits.get_lease_period_us().max(limits.repair_grace_ms * MILLISECOND);
+        let is_substitute = |node: &NodeId| *node != me && context.membership.is_active(node);
+        let has_space = context.ledger.has_space(context.ledger.disk_bytes())
+            || context.membership.list_lab_nodes(&me.lab).iter().any(is_substitute);
+        (self.round_started_at >= since + timeout && has_space).then_some(name)
+    }
+
+    fn request_scan(&mut self, context: &mut Context, directory_node: NodeId, index: u64) {
+        self.scan = Some(Scan { directory_node, next_index: index, requested_at: context.now });
+        let request = RepairScanMessage::Request { incarnation: context.me.incarnation, index };
+        context.send_message(directory_node, PeerMessage::RepairScan(request));
+    }
+}
+
+fn log_erasure_error(result: std::io::Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot erase the quarantine");
+    }
+}
+
+/// Checks the directory's shards from `index` on for one of which the quarantine of `member` may hold a needed copy.
+fn scan_shards(context: &Context, gossip: &Gossip, member: Member, index: u64) -> RepairScanMessage {
+    let shards = Vec::from_iter(context.directory.list_all_shards(index as usize).take(SHARDS_PER_SCAN_STEP));
+    if !gossip.has_whole_directory()
+        || !context.has_run_with_lease()
+        || shards.iter().any(|shard| may_need_quarantine(context, shard, member))
+    {
+        return RepairScanMessage::Unrepaired;
+    }
+    let next_index = (shards.len() == SHARDS_PER_SCAN_STEP).then(|| index + SHARDS_PER_SCAN_STEP as u64);
+    RepairScanMessage::Repaired { index, next_index }
+}
+
+/// No descriptor names a learner, so a shard that has lost most replicas counts even if it never named `member`.
+fn may_need_quarantine(context: &Context, shard: &Shard, member: Member) -> bool {
+    let has_named_node = || {
+        let parent = shard.descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent));
+        parent
+            .as_deref()
+            .into_iter()
+            .chain([shard])
+            .any(|shard| shard.descriptor.has_replica_node(&member.node))
+    };
+    let is_removed = |replica: &Member| {
+        is_permanently_removed(context, replica) || replica.node == member.node && *replica != member
+    };
+    match context.directory.get_succession(&shard.id) {
+        // An incarnation is the time of the damage. An acceptance changes nothing: the operator may still want the writes.
+        Some(succession) => {
+            succession.may_lose_writes(shard.creation.as_deref())
+                && (succession.certificate.head().timestamp >= member.incarnation || has_named_node())
+        }
+        None => {
+            has_lost_replica_majority(context, &shard.descriptor)
+                || shard.descriptor.replicas.iter().any(is_removed) && has_named_node()
+        }
+    }
+}
