@@ -196,6 +196,11 @@ async fn resume_shards(client: &RecordClient, evidence: &Evidence, is_forced: bo
                     }
                     resumed_ids.insert(shard.id)
                 }
+                // No replica may be left to report the fork. Without a fork, this request changes nothing.
+                Err(Error::Unavailable(_)) => {
+                    client.resume_shard(&shard).await?;
+                    resumed_ids.insert(shard.id)
+                }
                 Ok(_) | Err(Error::PossibleLoss { .. }) => running_ids.insert(shard.id),
                 Err(error) => return Err(error.into()),
             };
