@@ -3,6 +3,7 @@
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 use jesper_protocol::{PeerMessage, message::LeaseMessage};
+use jesper_store::MemoryDisk;
 use jesper_types::{
     KeyRange, NodeState,
     wire::{Request, Response},
@@ -140,14 +141,14 @@ fn retire_and_write(simulation: &mut Simulation, indexes: &[usize]) -> CheckResu
         simulation.network.blocked_links.contains(&(*endpoint, Endpoint::Node(simulation.nodes.len())))
     }));
     simulation.block_links(&clients, &cut_off);
-    let processes = Vec::from_iter(
-        indexes
-            .iter()
-            .map(|&index| (simulation.nodes[index].process.take(), simulation.nodes[index].paused_until)),
-    );
-    indexes.iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Retired))?;
-    for (&index, (process, paused_until)) in indexes.iter().zip(processes) {
-        (simulation.nodes[index].process, simulation.nodes[index].paused_until) = (process, paused_until);
+    for &index in indexes {
+        // `replace_node` cuts the node's power, which must reach neither its process nor its disk.
+        let node = &mut simulation.nodes[index];
+        let state =
+            (node.process.take(), std::mem::replace(&mut node.disk, MemoryDisk::new(0)), node.paused_until);
+        simulation.replace_node(index, NodeState::Retired)?;
+        let node = &mut simulation.nodes[index];
+        (node.process, node.disk, node.paused_until) = state;
     }
     simulation.publish_membership(simulation.nodes.len() - 1);
     simulation.require_put()?;
