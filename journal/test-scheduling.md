@@ -33,7 +33,7 @@ So the real-time tests need about a third of a core each, and builds and checks 
 
 - A test reserves 2.5 times its mean CPU use, and at least half a core. One core stays free, so two cores run one busy test or two idle ones.
 - Idle priority for all background work was a wrong guess. The serial chain of old releases and the single-threaded models would share their CPU time with the simulator's 32 threads, so they get `nice 19`, which has five times the weight.
-- Release 0.1.0 selects other features of `syn` and `hashbrown` than the later ones, so the WebAssembly runtime is compiled twice. The upgrade checks run no job, so it is compiled without optimization.
+- Release 0.1.0 selects other features of `syn` and `hashbrown` than the later ones, so the WebAssembly runtime is compiled twice. Compiling it and `syn` without optimization gained nothing: 1,750 CPU seconds for release 0.3.0, against 1,730 for 0.4.1 with it.
 - xdist gives each worker two consecutive tests at the start, so a sorted list would put the two longest on one worker. The plugin pairs each long test with a short one.
 - A command that a script starts with `&` ignores SIGINT, and passes that on to the programs whose interruption the tests check.
 - mypy's result depends on the installed packages, so lint has its own environment.
