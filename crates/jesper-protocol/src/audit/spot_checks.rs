@@ -121,6 +121,10 @@ impl SpotChecks {
         if check.unconfirmed.is_some() || !check.sample.is_retained(context, &local.shard.id) {
             return None;
         }
+        tracing::debug!(
+            node = context.membership.get_node_name(&check.peer),
+            "a replica missed a spot check"
+        );
         let state = self.get_state(local, check.peer);
         if state.score == 0 {
             state.passed_at = context.now;
@@ -170,6 +174,10 @@ impl SpotChecks {
                         && !context.has_elapsed(check.started_at, WITHHOLDING_TIMEOUT)
                 };
                 if self.running.take_if(is_passed).is_some() {
+                    tracing::debug!(
+                        node = context.membership.get_node_name(&from),
+                        "a replica passed a spot check"
+                    );
                     let state = self.get_state(local, from);
                     state.score = state.score.saturating_sub(1);
                     context.withheld_values.end_request((shard, from.lab), &context.me.node);
