@@ -14,7 +14,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
-/// After each step the background thread pauses for this multiple of its duration, so it backs off on a busy disk.
+/// The background thread pauses for this multiple of a step's duration, so it backs off on a busy disk.
 const BACKGROUND_PAUSE_FACTOR: u32 = 3;
 const MAX_BACKGROUND_PAUSE: Duration = Duration::from_millis(100);
 
@@ -81,7 +81,7 @@ impl DiskThreads {
     }
 }
 
-/// `handle_duration` runs after each batch's result is delivered.
+/// `handle_duration` runs after each batch's result is delivered, unless that batch is urgent.
 fn spawn_thread(
     name: &str,
     inbox: Arc<Inbox>,
@@ -90,9 +90,11 @@ fn spawn_thread(
     let (sender, receiver) = mpsc::channel::<WriteBatch>();
     thread::Builder::new().name(name.into()).spawn(move || {
         for batch in receiver {
-            let started_at = Instant::now();
+            let (started_at, is_urgent) = (Instant::now(), batch.is_urgent);
             inbox.push_input(Input::WriteFinished(batch.execute()));
-            handle_duration(started_at.elapsed());
+            if !is_urgent {
+                handle_duration(started_at.elapsed());
+            }
         }
     })?;
     Ok(sender)

@@ -130,7 +130,9 @@ impl Ledger {
         if self.log.operation_status() != OperationStatus::Pending && !self.background.is_reporting_damage {
             self.advance_task();
         }
-        self.log.take_operation_batch()
+        let mut batch = self.log.take_operation_batch()?;
+        batch.is_urgent = !self.has_space(0);
+        Some(batch)
     }
 
     /// Completes a batch of either kind. After an error the node must stop; a full disk is not an error.

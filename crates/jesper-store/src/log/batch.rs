@@ -23,6 +23,8 @@ const AVERAGED_BATCH_COUNT: usize = 16;
 pub struct WriteBatch {
     disk: Arc<dyn Disk>,
     work: Work,
+    /// A background step of a store that refuses values. The next step should follow without a pause.
+    pub is_urgent: bool,
 }
 
 /// The outcome of [`WriteBatch::execute`], for `finish_write_batch`.
@@ -68,7 +70,7 @@ impl SegmentLog {
         if self.reserve == ReserveState::RenewalDue {
             self.is_append_in_flight = true;
             let work = Work::CreateReserve { byte_count: self.config.reserve_bytes };
-            return Some(WriteBatch { disk: self.disk.clone(), work });
+            return Some(WriteBatch { disk: self.disk.clone(), work, is_urgent: false });
         }
         // Otherwise this is the retry of a write that found the disk full, and it goes to the same file.
         if self.writing.is_empty() {
@@ -82,7 +84,7 @@ impl SegmentLog {
         self.is_append_in_flight = true;
         let append = self.plan_append();
         append.count_written_bytes(&mut self.written_bytes);
-        Some(WriteBatch { disk: self.disk.clone(), work: Work::Append(append) })
+        Some(WriteBatch { disk: self.disk.clone(), work: Work::Append(append), is_urgent: false })
     }
 
     /// Advances the durable position or the operation status. An I/O error is fatal: the log issues
@@ -137,7 +139,7 @@ impl SegmentLog {
     /// Returns the operation that was last submitted, once.
     pub(crate) fn take_operation_batch(&mut self) -> Option<WriteBatch> {
         let operation = self.queued_operation.take()?;
-        Some(WriteBatch { disk: self.disk.clone(), work: Work::Operation(operation) })
+        Some(WriteBatch { disk: self.disk.clone(), work: Work::Operation(operation), is_urgent: false })
     }
 
     /// Makes later entries go to a new segment, as soon as the current write has succeeded.

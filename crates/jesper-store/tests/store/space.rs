@@ -57,6 +57,24 @@ fn tombstones_and_checkpoints_fit_in_the_disk_limit() {
 }
 
 #[test]
+fn background_steps_are_urgent_only_while_the_store_is_full() {
+    for (disk_limit_bytes, is_full) in [(u64::MAX, false), (1, true)] {
+        let mut node = TestNode::new(0);
+        let config = StoreConfig { disk_limit_bytes, ..StoreConfig::for_simulation() };
+        let value = generate_value(0, config.checkpoint_interval_bytes as usize);
+        node.ledger = Ledger::open(Arc::new(node.disk.clone()), config).unwrap();
+        let shard_id = node.create_shard(0, true);
+        node.commit(&shard_id, vec![create_put("key", value)]);
+        let log_batch = node.ledger.take_write_batch().unwrap();
+        assert!(!log_batch.is_urgent);
+        node.ledger.finish_write_batch(log_batch.execute()).unwrap();
+        // The first call starts the checkpoint.
+        let batch = (0..2).find_map(|_| node.ledger.take_background_batch()).unwrap();
+        assert_eq!(batch.is_urgent, is_full);
+    }
+}
+
+#[test]
 fn the_reserve_works_if_freed_blocks_are_unavailable_and_leaves_no_purged_value() {
     for is_restarted in [false, true] {
         let (mut node, shard_id) = TestNode::with_shard(true);
