@@ -38,3 +38,11 @@ The store uses `openat`, `renameat` and `unlinkat`. Spill files and the job serv
 path of its read-only inputs, whose names are random.
 
 Once a second the node compares its directory with the one at the path, and stops if they differ. A check per batch would gain nothing: until the stop, receipts are durable on the node's real disk.
+
+## Review
+
+A model that did not write this reviewed it as an operator, with `node run`: copied, read-only and symlinked directories, upgrades from 0.4.1 with and without the mount,
+and a mistaken `replace-disk`. No saved write was lost.
+
+In release 0.4.1 a store and its unused original have one id, and no record exists yet. A first start without the mount therefore adopts the original, and the node then refuses its real disk.
+That error offered only `replace-disk`, which gives the data up. It now also says to delete `store-id`.

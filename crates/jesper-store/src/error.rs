@@ -22,7 +22,7 @@ pub enum StoreError {
     )]
     NoStore { data_directory: PathBuf, node_directory: PathBuf, problem: &'static str },
     #[error(
-        "data_directory {data_directory} belongs to another node, or is an earlier store of this one; mount or restore the node's disk, and start the node again. Only if its data is lost for good, put an empty directory there and run `jesper node replace-disk --dir {node_directory}`"
+        "data_directory {data_directory} belongs to another node, or is not the store that this one last used; mount or restore the node's disk, and start the node again. If this is its disk, and it last ran without it, delete {node_directory}/store-id first. Only if its data is lost for good, put an empty directory there and run `jesper node replace-disk --dir {node_directory}`"
     )]
     OtherStore { data_directory: PathBuf, node_directory: PathBuf },
     #[error(

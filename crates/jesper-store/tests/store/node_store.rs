@@ -73,8 +73,11 @@ fn a_replaced_store_is_refused_until_the_record_is_removed() {
     directories.get_store().replace_disk(7).unwrap();
     assert_eq!(directories.run_node().unwrap(), 7);
     fs::remove_dir_all(path).and_then(|()| fs::rename(&old_path, path)).unwrap();
-    assert!(matches!(directories.run_node(), Err(StoreError::OtherStore { .. })));
-    directories.get_store().remove_record().unwrap();
+    let error = directories.run_node().unwrap_err();
+    assert!(matches!(error, StoreError::OtherStore { .. }));
+    let id_path = directories.root.path().join("store-id");
+    assert!(error.to_string().contains(&format!("delete {}", id_path.display())), "{error}");
+    fs::remove_file(id_path).unwrap();
     assert_eq!(directories.run_node().unwrap(), 0);
 }
 
