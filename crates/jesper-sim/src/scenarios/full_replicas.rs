@@ -282,19 +282,28 @@ pub fn promise_from_old_full_disk(
     for _ in 0..2 {
         restart_process(simulation, index)?;
         simulation.run_for(8 * SECOND)?;
-        let promised = Rc::new(Cell::new(None));
-        let captured = promised.clone();
+        let (promised, is_unverified) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+        let (captured_counter, captured_flag) = (promised.clone(), is_unverified.clone());
         simulation.network.diversion = Some(Box::new(move |packet| {
-            let Payload::Peer(PeerMessage::Shard(_, ShardMessage::Promise(promise))) = &packet.payload else {
-                return false;
-            };
-            captured.set(promise.get_last_counter());
+            let Payload::Peer(PeerMessage::Shard(_, message)) = &packet.payload else { return false };
+            match message {
+                ShardMessage::Promise(promise) => captured_counter.set(promise.get_last_counter()),
+                ShardMessage::LogState(state) if packet.destination == Endpoint::Node(writers[1]) => {
+                    captured_flag.set(state.is_unverified)
+                }
+                _ => return false,
+            }
             true
         }));
         let prepare = ShardMessage::Prepare { term, incarnation: 0 };
         simulation.send_peer_message(writers[1], index, PeerMessage::Shard(shard, prepare));
         simulation.run_for(2 * SECOND)?;
         ensure!(promised.get() >= Some(counter), Durability, "the promise reports {:?}", promised.get());
+        // Another restored replica would count a verified log as one that holds all of its receipted writes.
+        let request = PeerMessage::Shard(shard, ShardMessage::RequestLogState(0));
+        simulation.send_peer_message(writers[1], index, request);
+        simulation.run_for(SECOND)?;
+        ensure!(is_unverified.get(), Durability, "the replica did not report its log as unverified");
         let range = KeyRange::point(create_key(0).as_bytes());
         let response = simulation.call_node(index, Request::Freshness { shard, range })?;
         let covers_write = matches!(&response, Some(Response::Freshness(vote)) if vote.counter >= counter);

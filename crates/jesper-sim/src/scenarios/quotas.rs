@@ -28,6 +28,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     certify_only_oldest_commits,
     pad_uncertified_term_starts,
     start_terms_without_end after set_small_quota,
+    send_barriers_past_reserve after set_small_quota,
+    send_barriers_to_full_replica,
     pin_purged_values_with_slow_transfer after set_small_quota,
     remove_records_far_above_quota after set_small_quota,
 ];
@@ -38,6 +40,7 @@ const SPLIT_BYTE_COUNT: u64 = 2 << 20;
 const KEYS_PER_COMMIT: usize = 32;
 /// No replica may accept this many commits in any of the scenarios.
 const MAX_COMMIT_COUNT: usize = 100;
+const MAX_BARRIER_COUNT: usize = 1000;
 const PADDING_BYTES: usize = 16 << 20;
 
 /// Signs any commit that extends the replicas' log.
@@ -80,12 +83,9 @@ pub fn fill_memory_without_splitting(simulation: &mut Simulation, roles: Roles) 
     let mut key_count = 0;
     require_refusal(simulation, roles, |simulation, writer| {
         simulation.run_for(SECOND / 2)?;
-        let mut mutations = create_write(simulation, "data", &Operation::Delete, 64).mutations().to_vec();
-        for mutation in &mut mutations {
-            key_count += 1;
-            mutation.key = create_key(key_count);
-        }
-        writer.append_certified(simulation, CommitBody::Write(mutations))
+        let body = create_short_tombstones(simulation, key_count, 64);
+        key_count += 64;
+        writer.append_certified(simulation, body)
     })?;
     ensure!((1000..2000).contains(&key_count), Robustness, "a replica refused key {key_count}");
     Ok(())
@@ -169,6 +169,41 @@ pub fn start_terms_without_end(simulation: &mut Simulation, roles: Roles) -> Che
         }
         Ok(true)
     })
+}
+
+/// No quota counts read barriers. An owner past its limit of 1,200 keys gets them only until it has used its reserve.
+pub fn send_barriers_past_reserve(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let mut writer = LyingWriter::new(simulation, roles);
+    for first_index in [0, 700] {
+        let body = create_short_tombstones(simulation, first_index, 700);
+        ensure!(writer.append_certified(simulation, body)?, Convergence, "a replica refused 700 keys");
+        simulation.run_for(2 * SECOND)?;
+    }
+    // About 130 uncertified barriers occupy the reserve, and the tail has room for 1,024.
+    let count = writer.append_barriers(simulation, 1)?;
+    ensure!((50..500).contains(&count), Isolation, "a replica accepted {count} barriers");
+    Ok(())
+}
+
+/// The writer ignores the replica's report. The replica must refuse barriers while it can still store a purge.
+pub fn send_barriers_to_full_replica(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let mut writer = LyingWriter::new(simulation, roles);
+    let disk = &simulation.nodes[roles.replicas[0]].disk;
+    disk.set_capacity(disk.get_used_bytes() + 150_000);
+    let put = Operation::Put { value: vec![0; 4000].into(), metadata: Vec::new() };
+    while simulation.get_core(roles.replicas[0]).expect("the replica runs").ledger().has_space(10_000) {
+        let body = create_write(simulation, "data", &put, 1);
+        ensure!(
+            writer.append_certified(simulation, body)?,
+            Convergence,
+            "a replica with space refused a put"
+        );
+    }
+    let count = writer.append_barriers(simulation, REPLICA_COUNT)?;
+    let ledger = simulation.get_core(roles.replicas[0]).expect("the replica runs").ledger();
+    ensure!(ledger.can_become_durable(1000), Isolation, "{count} barriers took the space for removals");
+    ensure!((1..MAX_BARRIER_COUNT).contains(&count), Robustness, "a replica accepted {count} barriers");
+    Ok(())
 }
 
 /// A transfer keeps purged values on the source's disk, where no quota counts them.
@@ -255,6 +290,21 @@ impl LyingWriter {
         let is_accepted = self.append_commit(simulation, body)?;
         self.send_certificate(simulation, self.receipts.clone());
         Ok(is_accepted)
+    }
+
+    /// Sends barriers to the first `replica_count` replicas, with their certificates if there are enough receipts.
+    /// Returns how many the first replica stored before its first refusal, at most [`MAX_BARRIER_COUNT`].
+    fn append_barriers(&mut self, simulation: &mut Simulation, replica_count: usize) -> CheckResult<usize> {
+        let mut count = 0;
+        while count < MAX_BARRIER_COUNT
+            && self.send_commit(simulation, CommitBody::ReadBarrier([0; 32]), replica_count)?
+        {
+            if self.receipts.len() >= QUORUM_SIZE {
+                self.send_certificate(simulation, self.receipts.clone());
+            }
+            count += 1;
+        }
+        Ok(count)
     }
 
     fn append_commit(&mut self, simulation: &mut Simulation, body: CommitBody) -> CheckResult<bool> {
@@ -379,6 +429,15 @@ fn create_write(
         Mutation { key, operation: operation.clone(), author, request_id }
     };
     CommitBody::Write((0..key_count).map(create_mutation).collect())
+}
+
+/// Returns a commit that deletes the `key_count` short keys after `first_index`.
+fn create_short_tombstones(simulation: &mut Simulation, first_index: usize, key_count: usize) -> CommitBody {
+    let mut mutations = create_write(simulation, "data", &Operation::Delete, key_count).mutations().to_vec();
+    for (index, mutation) in (first_index + 1..).zip(&mut mutations) {
+        mutation.key = create_key(index);
+    }
+    CommitBody::Write(mutations)
 }
 
 /// Requires that the write is saved, or else refused because of the quota.
