@@ -97,3 +97,17 @@ support any head of a higher term. New promises have a new signature domain inst
   stored promise is no later than the log. A stored mark now disables that shortcut until the log is verified.
 - That mark then stalled one random seed in 600: two replicas got space after an unused promise, could not replay the others' uncertified
   commits, and no longer promised because they were not full. A marked replica now keeps promising until it is verified.
+
+## Review
+
+A model that did not write this reviewed it.
+
+- **Promises from before the upgrade still hide a write.** An owner and its accomplice keep two honest replicas' promises of release 0.4, go on writing in the
+  old term, and use the promises later. With legacy signatures, `hide_write_with_new_term` served the stale value without a fork (2 of 2 seeds). Refusing such a term start
+  would not help, because it may have been certified before the upgrade too. Any term with four new promises ends it, so the guarantee names that condition.
+- **The early promise holds, by reading.** Its head is at or above the counter that would have verified the log, and an unverified replica adds no receipt. It has no branch, so it
+  cannot decide a resumption. One gap needs a fork: two restarted full replicas that do not know it can name heads of the other branch, and so support a term on that one.
+- Three rules had no test that failed without them. `promise_from_old_full_disk` now fails without the mark, and `send_barriers_to_full_replica` and
+  `send_barriers_past_reserve` without the replicas' two limits. The mark is still not modelled, and the limit of 2,048 waiting requests is untested.
+- `limit_probes_of_replaced_replica` failed in 3 of 24 seeds, for a reason outside the product. Its counter ignored other labs' shards, but not their successors,
+  and balancing sometimes moved one during the count.

@@ -6,4 +6,5 @@
 - **Cause:** A node of the owner never [confirmed its promise](late-promise-completes-forgotten-term.md).
 - **Fix:** Every promise needs a confirmation, except the candidate's own, which ends with its process. A lab with one node is therefore unaffected.
 - **Cost:** A former writer that stops between its promise and its confirmation does not count, so that failover needs four replicas.
-- **Tests:** The scenario `restore_former_writer_during_campaign` fails in 13 of 60 seeds with `--disable confirm-owner-promise`. The model rejects `SkipWriterConfirmation`.
+- **Tests:** The scenario `restore_former_writer_during_campaign` failed in 13 of 60 seeds without the fix, while three replicas and the former writer could start a term.
+  The model rejects `SkipWriterConfirmation`.

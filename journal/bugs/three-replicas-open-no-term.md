@@ -1,4 +1,4 @@
-# Three replicas and the writer cannot always open a term (open)
+# Three replicas and the writer cannot always open a term
 
 - **Found by** the simulator, in runs with the smallest quorums.
 - **After an unfinished failover**, no safe rule exists. Replicas 1 to 3 and the old writer are up, and replica 1 has promised a later term to node X. Nobody can tell that from a run in which
@@ -11,4 +11,5 @@
   | Three replicas and every node of the owner promise | Unsafe. A node that has missed its own retirement and its replacement each see all nodes, and their quorums can share only the liar. |
   | The first node of the lab's admission counts as the signer of the empty log | It adds a quorum, so forced seals, possible losses and unverified stores would all have to count that node. Two admissions of one lab can also name different nodes. |
 
-- **Test:** `test_three_replicas_open_no_first_term` and `test_three_replicas_finish_no_failover`, both expected to fail.
+- **Now a condition:** Since the [read barrier](../read-barrier.md), every term needs four replicas.
+- **Tests:** `test_three_replicas_open_no_first_term` and the scenario `complete_unfinished_failover`.

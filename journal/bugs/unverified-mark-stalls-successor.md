@@ -9,5 +9,5 @@
 - **Cause:** In `shard/rejoin.rs`, a replica keeps its unverified mark until it has compared three verified members or any four, and passes the mark to the successor.
   In these cases too few members are up for that comparison, so two members of the successor are unverified.
 - **Open.** No fix has been attempted. The stalls are a cost of 357337b, which is kept because the bug that it fixes loses a saved write.
-- **Tests:** `test_rebooted_survivors_stall_forced_seal`, `test_past_reboot_stalls_repair` and `test_resumed_fork_stalls_at_split`, expected to fail.
-  They imitate a reboot with the file `unverified`.
+- **Tests:** `test_rebooted_survivors_stall_forced_seal` and `test_past_reboot_stalls_repair`, expected to fail. The third case ended with the
+  [read barrier](../read-barrier.md): a resumption now needs four replicas, and with the owner those verify each other's logs.
