@@ -19,8 +19,6 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A further list is needed only for a key ring that arrives during the command.
 const MAX_SIGNED_LISTS: usize = 3;
 const MAX_RESERVATION_ATTEMPTS: usize = 4;
-/// Bounds how many versions a command skips for the reservation that a single lab reports.
-const MAX_SKIPPED_VERSIONS: u64 = 1000 * RESERVED_VERSION_STEP;
 
 #[derive(clap::Args)]
 pub struct LabArguments {
@@ -237,24 +235,23 @@ impl LabSession<'_> {
             let claim = VersionClaim::Unsigned { reservation, discards_rotation: self.discards_rotation };
             let outcome = publisher.reserve_version(base_version, claim).await;
             let Err(error) = require_quorum(&outcome, "reserve a version") else { return Ok(version) };
-            let Some(highest) = outcome.conflicts.first().filter(|_| attempt < MAX_RESERVATION_ATTEMPTS)
-            else {
+            if outcome.conflicts.is_empty() || attempt == MAX_RESERVATION_ATTEMPTS {
                 return Err(error);
-            };
-            let rotation =
-                outcome.conflicts.iter().find(|granted| !root_keys.starts_with(&granted.root_keys));
-            if rotation.is_some_and(|granted| {
-                !self.discards_rotation && !self.lab.resume_rotation(&granted.root_keys)
-            }) && attempt + 1 == MAX_RESERVATION_ATTEMPTS
+            }
+            // A lying lab can report a rotation that precedes the real one in `conflicts`.
+            let rotations = Vec::from_iter(
+                outcome.conflicts.iter().filter(|granted| !root_keys.starts_with(&granted.root_keys)),
+            );
+            if !rotations.is_empty()
+                && !self.discards_rotation
+                && !rotations.iter().any(|granted| self.lab.resume_rotation(&granted.root_keys))
+                && attempt + 1 == MAX_RESERVATION_ATTEMPTS
             {
                 return Err(error.context(
                     "another copy of the lab directory has begun a root key rotation; finish it there with `jesper lab publish`, or if that copy is lost, run `jesper lab publish --discard-rotation` while all nodes are up",
                 ));
             }
-            let credible_version =
-                outcome.conflicts.get(1).map_or(version, |granted| granted.version.max(version));
-            taken_version =
-                highest.version.clamp(version, credible_version.saturating_add(MAX_SKIPPED_VERSIONS));
+            taken_version = outcome.find_taken_version(version).unwrap_or(version);
         }
         unreachable!("the last attempt returns")
     }

@@ -1,7 +1,7 @@
 //! Serializes the commands that change one lab's node list, or the set of labs, by a lock that the nodes hold.
 //!
-//! A command acquires the lock, reads the membership, checks its change against it and publishes. Nodes refuse that
-//! publication if another command has held the lock in between.
+//! A command acquires the lock, reads the membership, checks its change against it and publishes. The lock only lets
+//! commands wait instead of failing. The reservation of a version orders them.
 
 use std::time::{Duration, Instant};
 
@@ -39,7 +39,7 @@ impl MembershipLock {
         Self { token: rand::random(), update: Some(update), is_forced, holder: None }
     }
 
-    /// Acquires or extends the lock, and returns a publisher that publishes under it. Another command can have held
+    /// Acquires or extends the lock, and returns the publisher. Another command can have held
     /// it since an earlier call, so the caller must read the membership afterwards.
     pub async fn acquire(&mut self, mut publisher: Publisher) -> Result<Publisher> {
         let (start, mut has_warned) = (Instant::now(), false);

@@ -336,7 +336,7 @@ async fn publish_decision(
         attempt_count += 1;
         if outcome.has_quorum() || !outcome.is_outdated || attempt_count == MAX_RESERVATION_ATTEMPTS {
             require_quorum(&outcome, "reserve the certificate").context(
-                "nothing was published; if the publication of another certificate was interrupted, repeat that first",
+                "nothing was published; if the publication of another certificate was interrupted, repeat that first, or if that fails too, add --without-quorum while all nodes are up",
             )?;
             break (publisher, known);
         }

@@ -96,18 +96,12 @@ pub async fn publish_lab_file(
     let address_client =
         RecordClient::new(unpublished, client.lab(), secret_key).with_timeout(client.timeout());
     let publisher = Publisher::new(vec![client.clone()], id).with_unpublished_addresses(address_client);
+    // The request for the lock gives the list to every lab, and a lying one can spread it.
+    survey_file(&publisher, client, file, is_forced).await?;
     let mut lock = MembershipLock::for_update(update, is_forced);
     let publisher = lock.acquire(publisher).await?;
-    let survey = publisher.survey_lab(&client.get_membership(), false).await?;
+    let survey = survey_file(&publisher, client, file, is_forced).await?;
     let publication = Publication::new(publisher.clone(), file, &survey.membership)?;
-    ensure!(
-        !file.is_outdated(publication.published),
-        "the pool has a newer node list of lab {name} than the one that version {} was derived from; repeat the change without --offline, or after copying a current pool.updates into the lab directory",
-        file.lab.version
-    );
-    if !is_forced {
-        file.check_unrecorded_changes(publication.published)?;
-    }
     // A key that the file revokes can send one request, and none after it.
     let key = client.environment().public_key();
     let is_self_revoking =
@@ -143,17 +137,41 @@ pub async fn publish_lab_file(
     Ok(())
 }
 
+/// Returns the state of the lab of `file`. Fails if the file would undo a change, or needs a quorum that does not respond.
+async fn survey_file(
+    publisher: &Publisher,
+    client: &RecordClient,
+    file: &LabFile,
+    is_forced: bool,
+) -> Result<LabSurvey> {
+    let survey = publisher.survey_lab(&client.get_membership(), false).await?;
+    let published = survey.get_lab().ok_or(MembershipError::UnknownLab(file.lab.compute_lab_id()))?;
+    ensure!(
+        !file.is_outdated(published),
+        "the pool has a newer node list of lab {} than the one that version {} was derived from; repeat the change without --offline, or after copying a current pool.updates into the lab directory",
+        file.lab.name,
+        file.lab.version
+    );
+    if !is_forced {
+        file.check_unrecorded_changes(published)?;
+    }
+    if !file.lab.needs_no_reservation(published.get_current_list()) {
+        require_lab_count(survey.count_responding_labs(), survey.membership.compute_lab_quorum(), "respond")?;
+    }
+    Ok(survey)
+}
+
 async fn reserve_file_version(publisher: &Publisher, file: &LabFile, survey: &LabSurvey) -> Result<()> {
     require_lab_count(survey.count_responding_labs(), survey.membership.compute_lab_quorum(), "respond")?;
     check_rotation(publisher, &survey.membership, &file.lab).await?;
     let base_version = survey.get_lab().map_or(0, |lab| lab.get_current_list().version);
     let outcome = publisher.reserve_version(base_version, VersionClaim::Signed(file.to_list_update())).await;
-    require_quorum(&outcome, "reserve the file's version").map_err(|error| match outcome.conflicts.first() {
-        Some(granted) if granted.version >= file.lab.version => error.context(format!(
-            "an interrupted command can have signed version {0}; sign the file again with `jesper lab publish`, or with `jesper lab publish --offline --after-version {0}`",
-            granted.version
+    let taken_version = outcome.find_taken_version(file.lab.version);
+    require_quorum(&outcome, "reserve the file's version").map_err(|error| match taken_version {
+        Some(version) => error.context(format!(
+            "an interrupted command can have signed version {version}; sign the file again with `jesper lab publish`, or with `jesper lab publish --offline --after-version {version}`",
         )),
-        _ => error,
+        None => error,
     })
 }
 

@@ -70,16 +70,30 @@ fn two_labs_publish_a_removal_only_on_request() {
     pool.run_line(0, "pool publish lab-06.toml --force --without-quorum").assert_success();
 }
 
-#[tokio::test]
-async fn a_reserved_removal_excludes_another_one_until_it_is_published() {
+/// Reserves the removal of lab-06, as a command does that then stops.
+async fn start_with_reserved_removal() -> TestPool {
     let pool = start_with_signed_removals();
     let client = connect_admin(&pool).await.records().clone();
     let file =
         CertificateFile::load(&pool.get_path("lab-06.toml"), client.get_membership().pool_id()).unwrap();
     let claim = VersionClaim::Signed(MembershipUpdate::Certificate(file.certificate.into()));
     assert!(Publisher::new(vec![client.clone()], client.lab()).reserve_version(0, claim).await.has_quorum());
+    pool
+}
+
+#[tokio::test]
+async fn a_reserved_removal_excludes_another_one_until_it_is_published() {
+    let pool = start_with_reserved_removal().await;
     pool.run_line(0, "pool publish lab-05.toml --force")
         .assert_failure(4, "another change has a reservation");
     pool.run_line(0, "pool publish lab-06.toml --force").assert_success();
     pool.run_line(0, "pool publish lab-05.toml --force").assert_failure(1, "admit another lab");
+}
+
+#[tokio::test]
+async fn a_certificate_is_published_on_request_although_a_lost_one_has_the_reservation() {
+    let pool = start_with_reserved_removal().await;
+    pool.run_line(0, "pool publish lab-05.toml --force").assert_failure(4, "add --without-quorum");
+    pool.run_line(0, "pool publish lab-05.toml --force --without-quorum").assert_success();
+    pool.run_line(0, "pool publish lab-06.toml --force").assert_failure(1, "admit another lab");
 }

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use jesper_types::wire::{LockAction, Refusal, Request, Response, VersionClaim, VersionReservation};
-use jesper_types::{LabId, MembershipUpdate};
+use jesper_types::{LabId, MembershipUpdate, RESERVED_VERSION_STEP};
 
 use super::lock::list_accepting_nodes;
 use super::{NodeResult, Publisher, count_voting_labs};
 use crate::Answer;
+
+/// Bounds how many versions a command skips for the reservation that a single lab reports.
+const MAX_SKIPPED_VERSIONS: u64 = 1000 * RESERVED_VERSION_STEP;
 
 /// How the labs have answered a reservation, or a publication under it.
 #[derive(Debug)]
@@ -25,6 +28,14 @@ pub struct ReservationOutcome {
 impl ReservationOutcome {
     pub fn has_quorum(&self) -> bool {
         self.accepting_lab_count >= self.quorum
+    }
+
+    /// Returns the version that the next attempt must exceed, if one of `conflicts` is at least `requested_version`.
+    pub fn find_taken_version(&self, requested_version: u64) -> Option<u64> {
+        let highest = self.conflicts.first().filter(|granted| granted.version >= requested_version)?;
+        let credible_version =
+            self.conflicts.get(1).map_or(0, |granted| granted.version).max(requested_version);
+        Some(highest.version.min(credible_version.saturating_add(MAX_SKIPPED_VERSIONS)))
     }
 }
 
@@ -64,5 +75,32 @@ impl Publisher {
         let (accepting_lab_count, quorum) =
             (count_voting_labs(&self.voters, &nodes), self.voters.compute_lab_quorum());
         ReservationOutcome { accepting_lab_count, quorum, conflicts, is_outdated, refusal }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_lab_cannot_exhaust_the_versions() {
+        let find_taken_version = |versions: &[u64]| {
+            let conflicts = versions
+                .iter()
+                .map(|&version| VersionReservation { version, ..Default::default() })
+                .collect();
+            ReservationOutcome {
+                accepting_lab_count: 0,
+                quorum: 4,
+                conflicts,
+                is_outdated: false,
+                refusal: None,
+            }
+            .find_taken_version(10)
+        };
+        assert_eq!(find_taken_version(&[9]), None);
+        assert_eq!(find_taken_version(&[30, 20]), Some(30));
+        assert_eq!(find_taken_version(&[u64::MAX]), Some(10 + MAX_SKIPPED_VERSIONS));
+        assert_eq!(find_taken_version(&[u64::MAX, 20]), Some(20 + MAX_SKIPPED_VERSIONS));
     }
 }

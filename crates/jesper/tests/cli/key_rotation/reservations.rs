@@ -1,6 +1,6 @@
 //! Commands that stop after their reservation, and changes while most labs are down.
 
-use jesper_types::wire::VersionClaim;
+use jesper_types::wire::{LockAction, VersionClaim};
 
 use super::*;
 
@@ -110,4 +110,24 @@ fn retirements_restore_the_quorum_after_most_labs_are_destroyed() {
             .assert_success();
     }
     pool.run_line(0, addition).assert_success();
+}
+
+/// A lying lab could spread the list in the request for the lock, and replace the confirmed change.
+#[tokio::test]
+async fn an_outdated_file_is_refused_before_the_request_for_the_lock() {
+    let pool = TestPool::start();
+    pool.run_line(0, "user list --lab-dir pool/lab-00").assert_success();
+    copy_lab_directory(&pool, "outdated");
+    pool.run_line(0, "user add alice --offline --lab-dir pool/lab-00").assert_success();
+    pool.run_line(0, "pool publish pool/lab-00/lab.toml").assert_success();
+    for name in ["bob", "carol"] {
+        pool.run_line(0, &format!("user add {name} --offline --lab-dir outdated")).assert_success();
+    }
+    let client = connect_admin(&pool).await.records().clone();
+    let update = LabFile::load(&pool.get_path("outdated/lab.toml")).unwrap().to_list_update();
+    let mut publisher = Publisher::new(vec![client.clone()], client.lab());
+    while !publisher.try_acquire_lock(1, LockAction::AcquireForUpdate(update.clone())).await {}
+    let output = pool.run_line(0, "pool publish outdated/lab.toml");
+    assert!(!output.stderr.contains("membership lock"), "{}", output.stderr);
+    output.assert_failure(1, "the pool has a newer node list");
 }
