@@ -73,8 +73,26 @@ the commands, the admin crate and the client gained 690 lines and lost 550, and 
 The first version did not release the membership lock after a rotation, because the lock's client had only the old root key. Every test passed, but
 one with 40 rotations took 10 s for each. `a_rotation_releases_the_membership_lock` now covers it.
 
+## Review
+
+A model that did not write this reviewed it, and ran the documented commands on a pool that 0.4 had founded.
+
+| Finding | Result |
+|---|---|
+| A node with an empty or old disk had forgotten its reservations until the lab's next change. Disks that were replaced days apart added up, so an interrupted command could undo a confirmed one without a liar | After each start, a node fetches the lists and pending reservations of up to five labs before it votes. `publish_after_disk_replacements` and `reserve_before_recovery` fail in 4 of 4 seeds without that, and pass 100 with it |
+| `pool publish` sent an outdated file to every lab, in its request for the lock, before it refused the file. That gave a lying lab what it needs to replace an offline change | It checks the file and the quorum first, for one more round trip |
+| The error that names `--after-version` repeated any version that one lab reported, also one that the option refuses | It has the bound of the online command |
+| A lying lab's invented rotation hid the real one from the directory that could resume it | The command tries each reported rotation |
+| A reserved certificate that is lost, or two that divide the labs, block all others, and the documents named no way out | `--without-quorum` ends that. An expiry would let a paused command publish a second removal |
+
+The recovery had three options. Asking a quorum makes each start's traffic grow with the pool. Gossiping reservations like lists never converges,
+because one that only a single lab reports can be a lie. Asking five labs once costs a directory node five small requests per start. Adopting a reservation
+only makes a node refuse more, so the model is unchanged. The first version counted the reports against the quorum after the change, so the
+first `node add` after the loss of most labs failed in 20 of 32 runs.
+
 ## What remains
 
-- Nothing orders two files that are signed offline from one list. `pool publish` refuses the second, but a lying lab that was given it can spread it.
-- A node with an empty or old disk has forgotten its reservations, and counts as the lying lab until the next change. So does a lab whose first three nodes were just replaced.
+- Nothing orders files that are signed offline. A lying lab that holds one from an outdated copy can replace the changes that were signed offline, or
+  before 0.5.0, since the last online change that the copy knew. A parent hash in the signed list would let nodes refuse it, at the cost of a new signed format.
+- A node recovers a reservation only if two of the labs that it asks hold it, and a list if one does. Otherwise it counts as the lying lab until the next change.
 - A retirement without a quorum shrinks the quorum. If those nodes were only down, they can hold a change that the others lack.

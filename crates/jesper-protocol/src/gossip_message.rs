@@ -8,6 +8,8 @@ use jesper_types::{
     Succession, Timestamp,
 };
 
+use crate::reservation_table::{LockScope, StoredReservation};
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum GossipMessage {
     /// The keepalive. The receiver requests each part whose checksum differs from its own.
@@ -41,6 +43,10 @@ pub enum GossipMessage {
     },
     /// To a directory node of the sender's lab: the sizes of shards that the sender's process has not reported before.
     FirstSizes(Vec<Arc<ShardSize>>),
+    /// Answered as a `MembershipRequest`, and then by `Reservations`.
+    ReservationRequest(MembershipDigest),
+    /// The sender's reservations for changes that it does not hold.
+    Reservations(Vec<(LockScope, StoredReservation)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

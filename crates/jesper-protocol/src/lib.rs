@@ -25,6 +25,7 @@ pub mod message;
 mod owner_loads;
 mod peer_latency;
 mod receipt_cache;
+mod reservation_table;
 mod rollback;
 mod shard;
 mod timer;

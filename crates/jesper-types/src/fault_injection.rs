@@ -58,6 +58,7 @@ pub enum Rule {
     VerifyInvitation,
     HonorVersionReservation,
     RequireUpdateReports,
+    RecoverReservations,
     WorkShares,
     ReserveGossipRequests,
 }

@@ -164,7 +164,7 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
-    /// As [`Self::call_until`], but it repeats a request that an overloaded node refuses.
+    /// As [`Self::call_until`], but it repeats a request that a node refuses because it is overloaded or catching up.
     pub(super) async fn call_until_admitted(
         &self,
         node: NodeId,
@@ -174,7 +174,9 @@ impl<E: Environment> RecordClient<E> {
         loop {
             let result = self.call_until(node, request.clone(), deadline).await;
             let retry_time = self.environment().get_time() + OVERLOAD_RETRY_INTERVAL_US;
-            if retry_time >= deadline || !matches!(result, Err(Answer::Refused(Refusal::Overloaded { .. }))) {
+            if retry_time >= deadline
+                || !matches!(result, Err(Answer::Refused(Refusal::Overloaded { .. } | Refusal::CatchingUp)))
+            {
                 return result;
             }
             self.environment().sleep_until(retry_time).await;

@@ -11,15 +11,10 @@ use jesper_types::wire::{LockAction, MEMBERSHIP_LEASE_US, Refusal, Response};
 use jesper_types::{LabId, Membership, MembershipUpdate, Principal, PublicKey, Timestamp, Verifier};
 
 use super::{Core, deferred_input::estimate_verification_us};
+use crate::reservation_table::LockScope;
 
 #[derive(Default)]
 pub(super) struct MembershipLocks(BTreeMap<LockScope, (LockHolder, Timestamp)>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize)]
-enum LockScope {
-    Pool,
-    Lab(LabId),
-}
 
 /// Every node learns `token`, so it identifies a command only together with the caller.
 #[derive(Clone, Copy, PartialEq)]

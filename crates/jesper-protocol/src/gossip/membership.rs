@@ -177,8 +177,7 @@ impl Gossip {
         id: Hash,
         update: &MembershipUpdate,
     ) -> bool {
-        let required_count = MAX_REPORTING_LABS.min(context.membership.compute_lab_quorum() - 1);
-        if self.update_reports.add_report(lab, id) >= required_count
+        if self.update_reports.add_report(lab, id) >= count_required_reports(&context.membership)
             || !is_enforced(Rule::RequireUpdateReports)
         {
             return true;
@@ -187,10 +186,8 @@ impl Gossip {
         {
             self.update_reports.own_rotation_holders.insert(lab);
         }
-        for index in self.round * MAX_REPORTING_LABS..(self.round + 1) * MAX_REPORTING_LABS {
-            if let Some(node) = select_foreign_node(&context.membership, &context.me.node, index) {
-                self.request_membership(context, node);
-            }
+        for node in select_reporting_nodes(context, self.round) {
+            self.request_membership(context, node);
         }
         false
     }
@@ -201,11 +198,22 @@ impl Gossip {
     }
 }
 
+/// In a small pool, these labs and this node's form a quorum.
+pub(super) fn count_required_reports(membership: &jesper_types::Membership) -> usize {
+    MAX_REPORTING_LABS.min(membership.compute_lab_quorum() - 1)
+}
+
+/// Returns directory nodes of other labs. Consecutive values of `attempt` select each of them in turn.
+pub(super) fn select_reporting_nodes(context: &Context, attempt: usize) -> BTreeSet<NodeId> {
+    let indexes = attempt * MAX_REPORTING_LABS..(attempt + 1) * MAX_REPORTING_LABS;
+    indexes.filter_map(|index| select_foreign_node(&context.membership, &context.me.node, index)).collect()
+}
+
 /// The state of the membership when its changes were last forwarded.
 #[derive(Default)]
 pub(super) struct ForwardedMembership {
     generation: u64,
-    digest: MembershipDigest,
+    pub digest: MembershipDigest,
     pub checksum: u64,
 }
 

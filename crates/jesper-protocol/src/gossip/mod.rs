@@ -12,6 +12,7 @@ mod membership;
 mod message;
 mod overlay;
 mod penalties;
+mod reservations;
 mod routes;
 mod sizes;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use self::evidence_set::EvidenceSet;
 use self::membership::{ForwardedMembership, UpdateReports};
 use self::message::{send_batches, send_message};
 use self::overlay::{Group, Overlay};
+use self::reservations::ReservationRecovery;
 use self::sizes::SizeTable;
 use self::usage::{SizeReports, TableRefill};
 use crate::context::Context;
@@ -53,6 +55,7 @@ pub(crate) struct Gossip {
     answer_counts: BTreeMap<LabId, usize>,
     forwarded: ForwardedMembership,
     update_reports: UpdateReports,
+    reservation_recovery: ReservationRecovery,
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
     penalties: penalties::Penalties,
@@ -89,8 +92,10 @@ impl Gossip {
     pub(crate) fn handle_message(&mut self, context: &mut Context, from: NodeId, message: GossipMessage) {
         use GossipMessage::*;
         self.overlay.record_answer(&from);
-        if matches!(message, MembershipRequest(_) | EvidenceRequest(_) | DirectoryRequest(_))
-            && !self.admit_answer(from.lab)
+        if matches!(
+            message,
+            MembershipRequest(_) | ReservationRequest(_) | EvidenceRequest(_) | DirectoryRequest(_)
+        ) && !self.admit_answer(from.lab)
         {
             return;
         }
@@ -112,6 +117,8 @@ impl Gossip {
                     self.request_membership(context, from);
                 }
             }
+            ReservationRequest(digest) => self.answer_reservation_request(context, from, &digest),
+            Reservations(reservations) => self.handle_reservations(context, from, reservations),
             EvidenceRequest(ids) => {
                 let items = self.evidence.list_missing(&ids, self.shares_directory(context, &from));
                 send_batches(context, [from], &items, Evidence)
@@ -141,6 +148,7 @@ impl Gossip {
     pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         self.forward_membership(context);
         self.send_membership_checks(context);
+        self.request_reservations(context);
         if context.has_elapsed(self.round_started_at, ROUND_INTERVAL_US) {
             self.run_round(context);
         }

@@ -1,5 +1,6 @@
 //! Scenarios in which commands compete for a lab's node list, or too few labs hold a root key rotation.
 
+use jesper_protocol::PeerMessage;
 use jesper_types::{
     wire::{LockAction, Request, VersionClaim},
     *,
@@ -15,7 +16,9 @@ use crate::{
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     publish_after_later_reservation,
+    publish_after_disk_replacements,
     publish_under_reserved_rotation,
+    reserve_before_recovery,
     spread_rotation_by_reports
 ];
 
@@ -37,6 +40,38 @@ pub fn publish_after_later_reservation(simulation: &mut Simulation, _: Roles) ->
     // A grant to this command, which lacks the published list, would stop the next publication.
     reserve_version(simulation, 0, &outdated)?;
     require_publication(simulation, sign_list(simulation, 3, false), 3)
+}
+
+/// After the two reservations, the nodes of three labs lose their disks, one lab after the other.
+pub fn publish_after_disk_replacements(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let [paused, later] = [1, 2].map(|step| sign_list(simulation, step, false));
+    reserve_version(simulation, 0, &paused)?;
+    reserve_version(simulation, 0, &later)?;
+    for lab_index in 2..5 {
+        for index in 0..simulation.nodes.len() {
+            if simulation.nodes[index].lab == lab_index {
+                simulation.inject_fault(Fault::EmptyDisk, index, SECOND)?;
+            }
+        }
+        simulation.run_for(6 * SETTLE_DURATION)?;
+    }
+    require_publication(simulation, paused, 0)?;
+    require_publication(simulation, later, 2)
+}
+
+/// The restarted nodes receive no report. A grant of the higher version would stop the publication of the lower one.
+pub fn reserve_before_recovery(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let [lower, higher] = [1, 2].map(|step| sign_list(simulation, step, false));
+    let indexes = Vec::from_iter(0..simulation.nodes.len());
+    simulation.drop_messages_to(&indexes, |message| matches!(message, PeerMessage::Gossip(_)));
+    for index in indexes {
+        simulation.inject_fault(Fault::Crash, index, SECOND)?;
+    }
+    simulation.run_for(SETTLE_DURATION)?;
+    reserve_version(simulation, 0, &higher)?;
+    simulation.heal_network();
+    simulation.run_for(SETTLE_DURATION)?;
+    require_publication(simulation, lower, 1)
 }
 
 /// The rotation would replace a list under the old key, whatever its version.
@@ -81,10 +116,14 @@ fn sign_list(simulation: &Simulation, step: u64, is_rotation: bool) -> Membershi
 }
 
 fn broadcast_action(simulation: &mut Simulation, action: LockAction) -> CheckResult {
-    for index in 0..simulation.nodes.len() {
-        simulation.submit_request(index, Request::LockMembership { token: 0, action: action.clone() });
+    // A client also repeats the request while a node catches up.
+    for _ in 0..2 {
+        for index in 0..simulation.nodes.len() {
+            simulation.submit_request(index, Request::LockMembership { token: 0, action: action.clone() });
+        }
+        simulation.run_for(2 * SECOND)?;
     }
-    simulation.run_for(SECOND)
+    Ok(())
 }
 
 fn reserve_version(simulation: &mut Simulation, base_version: u64, update: &MembershipUpdate) -> CheckResult {

@@ -166,6 +166,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::ReserveGossipRequests => (Some("exhaust_gossip_requests"), Property::Isolation),
         Rule::AttestAge => (Some("collect_under_random_faults"), Property::Retention),
         Rule::HonorVersionReservation => (Some("publish_after_later_reservation"), Property::Convergence),
+        Rule::RecoverReservations => (Some("publish_after_disk_replacements"), Property::Convergence),
         Rule::RequireUpdateReports => (Some("spread_rotation_by_reports"), Property::Convergence),
         Rule::AgeQuorum => (Some("report_false_ages"), Property::Retention),
         Rule::AdoptAges => (Some("replace_all_nodes_within_retention_period"), Property::Convergence),
