@@ -1,0 +1,144 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their figures, and what failed. An entry describes the code of its day,
+and a later one can replace it. [The manual](../docs/README.md) describes the current product. The authors, testers and reviewers in these entries are models.
+
+## Writes, reads and failover
+
+| Entry | Decision and result |
+|---|---|
+| [shard-protocol](shard-protocol.md) | Where the built protocol departs from its starting design, such as a split that keeps its replicas |
+| [reconfiguration-model](reconfiguration-model.md) | Splits and moves are model-checked with a liar in each shard |
+| [reads](reads.md) | One async client runs on tokio and in the simulator; a vote stays valid for the whole read |
+| [read-barrier](read-barrier.md) | Four promises per term and a reader's nonce in a commit: an owner and one replica serve no stale value without a fork |
+| [equivocation-detection](equivocation-detection.md) | Replicas compare each other's last heads with their logs, which finds forks of keys that nobody reads |
+| [failover-stalls](failover-stalls.md) | Term numbers form eras, so only a resumption ends a fork's stop |
+| [lying-replicas](lying-replicas.md) | Sources take turns with an allowance per verified record; a slow liar costs about 1.1 s for a small index |
+| [silent-machines](silent-machines.md) | Clients share what they know of silent nodes; a simulated failover fell from about 3 s to 1.7 s |
+| [wrong-clocks](wrong-clocks.md) | Timestamps are monotonic per key, so a write applies at most once under any clocks |
+
+## Repair and loss
+
+| Entry | Decision and result |
+|---|---|
+| [forced-seals](forced-seals.md) | How a shard continues after its replicas are permanently removed, and when it may have lost writes |
+| [possible-loss](possible-loss.md) | The client derives a possible loss from the lineage and refuses the range, so no node can hide one |
+| [leases](leases.md) | A replica votes only with a lease, so retired replicas that keep running serve no stale value |
+| [unverified-starts](unverified-starts.md) | Every start compares logs with peers, in place of four heuristics that each missed a rollback |
+| [clones](clones.md) | Of two processes with one key, only the one at the node's address stays active |
+| [spot-checks](spot-checks.md) | A secret sample, withheld on every path, exposes a replica that fetches what an audit asks for |
+
+## A node's store
+
+| Entry | Decision and result |
+|---|---|
+| [storage](storage.md) | A segment log indexed by the Merkle tree, measured against the embedded store fjall |
+| [own-store](own-store.md) | A node starts only with its recorded store, because a late mount lost saved writes |
+| [quarantine](quarantine.md) | Damaged files move to a quarantine, and an entry that does not decode stops the node |
+| [damaged-stores](damaged-stores.md) | A store with an unreadable file is replaced, and a quarantine is erased once no shard can need it |
+| [record-repair](record-repair.md) | A corrupt header is fetched by its hash, so it no longer costs the node all its shards |
+| [disk-reads](disk-reads.md) | Reader threads serve page cache misses; beside cold gets, the put p99 fell from 145–512 ms to 18–23 ms |
+| [disk-traffic](disk-traffic.md) | Where the written bytes go; later compaction lowered 13.2 bytes per saved byte to 10.8 at a low rate |
+
+## The tree and signatures
+
+| Entry | Decision and result |
+|---|---|
+| [tree](tree.md) | A versioned Patricia trie in key order, measured against a Merkle B+tree |
+| [tree-updates](tree-updates.md) | A first attempt at twice QMDB's update rate, which missed it for large batches |
+| [tree-breadth-first](tree-breadth-first.md) | Breadth-first updates, which met that target |
+| [proof-size](proof-size.md) | Counts as coded differences: a point proof among 30 million keys has a mean of 930 bytes |
+| [signature-cost](signature-cost.md) | The floor of batch verification; a signature in a batch of 256 fell from 15.8 to 12.1 µs |
+
+## Labs, keys and placement
+
+| Entry | Decision and result |
+|---|---|
+| [membership](membership.md) | Node lists merge without agreement, and a lab cannot disown a node |
+| [ordered-lab-lists](ordered-lab-lists.md) | A quorum of labs reserves each list's version, so no confirmed change is undone |
+| [conflicting-node-lists](conflicting-node-lists.md) | A work receipt proves its worker, so a lab with two histories stops no other lab |
+| [key-rotation](key-rotation.md) | One key ring distributes all generations of data keys, so a revocation changes no config |
+| [site-caps](site-caps.md) | At most two members per site, relaxed by the weights at admission |
+| [gossip](gossip.md) | Neighbours on hash-ordered rings spread evidence and owners' sizes |
+
+## Quotas and overload
+
+| Entry | Decision and result |
+|---|---|
+| [quotas](quotas.md) | A key's charge includes its headers and tombstones, which bounds a lying owner's use of space |
+| [isolation](isolation.md) | Four ways in which one lab could harm another, and the limit that ends each |
+| [overload](overload.md) | Each lab has a share of every event loop iteration, and clients shed their own excess |
+| [hot-shard](hot-shard.md) | A congestion window per shard ends the collapse of an overloaded writer |
+| [slow-links](slow-links.md) | Timeouts exclude the time in which the link is busy; a get's traffic fell from up to 4.3 times its size to 1.05 |
+
+## Values, history and files
+
+| Entry | Decision and result |
+|---|---|
+| [large-values-and-snapshots](large-values-and-snapshots.md) | Large values, removal and snapshots consist of ordinary records |
+| [inline-limit](inline-limit.md) | Values below 1 MiB stay inline, which is two to three times as fast for one caller |
+| [chunk-removal](chunk-removal.md) | Chunks are removed only after a saved record that no loss has undone |
+| [attested-ages](attested-ages.md) | Members attest ages from their uptime, so wrong wall clocks remove nothing early |
+| [restore-by-time](restore-by-time.md) | A restoration by time refuses a key unless each version's side of that time is proved |
+| [change-feed](change-feed.md) | All five replicas hold a watcher's request; a change arrives in about 100 ms |
+| [file-transfers](file-transfers.md) | How `put` and `sync` detect changing files and unmounted disks, and sync their output |
+
+## Jobs
+
+| Entry | Decision and result |
+|---|---|
+| [work-accounting](work-accounting.md) | Directory nodes schedule without a lock, and one receipt key per task counts it once |
+| [sandboxes](sandboxes.md) | WASI and native sandboxes limit a task without privileges |
+| [job-determinism](job-determinism.md) | Directory order, times and modes are equal on every worker, so reruns exclude no honest lab |
+| [job-defaults](job-defaults.md) | Remaining files fail a task, an environment runs its own programs, and every output is rerun |
+| [task-cost](task-cost.md) | The aim of 1 ms of CPU time per task is out of reach while every lab verifies every receipt |
+
+## Python and S3
+
+| Entry | Decision and result |
+|---|---|
+| [python-package](python-package.md) | One native operation type serves the blocking and the asyncio client |
+| [python-unclosed-files](python-unclosed-files.md) | Only `close` saves a file, because no finalizer can tell whether it is complete |
+| [python-caches](python-caches.md) | Each cached read is checked against the pool, and caches that cannot be checked are refused |
+| [python-duckdb](python-duckdb.md) | Files that DuckDB opens have a position per thread, which ends its wrong sums |
+| [s3-allowlist](s3-allowlist.md) | The gateway refuses every parameter that it does not implement |
+| [gateway-and-command-speed](gateway-and-command-speed.md) | What limits large transfers through the gateway, its clients included |
+
+## Speed and scale
+
+| Entry | Decision and result |
+|---|---|
+| [baseline](baseline.md) | The first working version and its figures, against which later speed is measured |
+| [main-job-performance](main-job-performance.md) | The CPU floor of each operation of the main job, and each change's gain |
+| [client-cost](client-cost.md) | The aim of 100 µs of client CPU time per update was missed; the floor is near 110 µs |
+| [one-owner](one-owner.md) | The stalls that one owner with 30 million records met, and their removal |
+| [outages](outages.md) | With a tenth of the nodes failing, the tail latency came from their restart |
+| [scaling](scaling.md) | Each bottleneck from 60 to 1,000 machines, and its fix |
+| [replica-groups](replica-groups.md) | Shards share their placement and a commit clock, so they share packets, signatures and syncs |
+| [one-machine](one-machine.md) | Why replica groups were first slower on one machine, and the fixes |
+| [one-machine-0.1.0](one-machine-0.1.0.md) | The figures of release 0.1.0: 44,000 updates a second, short of the peak of 50,000 |
+| [time-at-full-size](time-at-full-size.md) | Where 3,000 nodes spend their time, and what requests wait for |
+| [cost-of-0.5.0](cost-of-0.5.0.md) | What the safety rules of release 0.5.0 cost in speed |
+| [wide-area-benchmark](wide-area-benchmark.md) | A benchmark that emulates a wide-area pool on one machine |
+
+## Tests and structure
+
+| Entry | Decision and result |
+|---|---|
+| [simulator](simulator.md) | The deterministic simulator, its checkers and the bugs that it found |
+| [simulated-node](simulated-node.md) | The node and the simulator run one event loop, with timers on the monotonic clock |
+| [promise-check](promise-check.md) | An independent checker of client histories, the promises that it covers and its findings |
+| [compatibility](compatibility.md) | Stored pools of each release and pinned wire bytes test upgrades |
+| [test-scheduling](test-scheduling.md) | All suites run concurrently within one CPU budget, with seeded pools and pause points |
+| [shard-structure](shard-structure.md) | Roles own their state, so the election, catch-up and reconfiguration rules have unit tests |
+
+## Bugs
+
+[`bugs/`](bugs/) has about 500 short entries, one per bug, each named after its symptom. Most state who found the bug, its symptom, cause,
+fix and cost, and its tests. A later design may have replaced the fix. [Known issues](../docs/known-issues.md) lists the bugs that are open.
+
+```sh
+ls journal/bugs | grep snapshot                          # by symptom
+grep -rl test_upgrade_needs_five_members journal/bugs    # by test
+grep -l 'bugs/disjoint-commands' journal/*.md            # the design entries that cite a bug
+```
