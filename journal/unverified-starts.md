@@ -79,3 +79,18 @@ A member now returns the first request of a peer whose state it lacks. These are
   the same bytes in both, so the node takes a new incarnation. Only a second sync per batch would tell them apart.
 
 The tests of the last two expected a value without `accept-loss`, and were expected to fail. They now require the saved value or a refusal until the owner accepts a reported loss.
+
+## Review
+
+A model that did not write this reviewed it, and ran three process tests against a build in which no start is unverified.
+
+| Test | With that build | Change |
+|---|---|---|
+| `test_old_disks_skip_check_after_move` | Passed, because the helpers that had verified the two nodes held receipts which proved the rollback | The helpers run from earlier directories. It now fails 3 of 3 |
+| `test_pre_upgrade_images_lose_write` | Its set-up stalled, because the helpers stopped before the writer's term had started. Only the verification's delay had prevented that | The set-up saves a value first. It now fails 3 of 3 |
+| `test_second_restart_forgets_old_disk` | Passes, because a restored node finds a proof of its rollback. Two other set-ups did not hide that | None. The scenario `open_shard_after_second_restart` fails 6 of 6 without the rule |
+
+Returning the helpers' current directories beside running peers failed 2 of 10 runs, probably because those peers remembered the log positions of the temporary ones.
+Both tests now discard everything that the nodes store in that phase.
+
+"Quota exceeded" still came within a second after a restart of the owner or of the pool, also with one lab down. In 32 runs of `dev up`, no shard was still catching up when it returned.

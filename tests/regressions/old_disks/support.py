@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from contextlib import contextmanager
 
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.network_faults import enable_firewall
@@ -14,9 +15,13 @@ ADDRESS = "lab-00:data/key"
 def create_backups(pool, nodes):
     """Copies the data directories of the running `nodes`, which are paused meanwhile."""
     pool.signal_nodes(nodes, signal.SIGSTOP)
+    copy_directories(pool, nodes)
+    pool.signal_nodes(nodes, signal.SIGCONT)
+
+
+def copy_directories(pool, nodes):
     for node in nodes:
         shutil.copytree(pool.get_data_directory(node), pool.root / node)
-    pool.signal_nodes(nodes, signal.SIGCONT)
 
 
 def restore_backups(pool, nodes):
@@ -25,19 +30,46 @@ def restore_backups(pool, nodes):
         shutil.move(pool.root / node, pool.get_data_directory(node))
 
 
+def swap_with_backups(pool, nodes):
+    for node in nodes:
+        directory, backup, temporary = pool.get_data_directory(node), pool.root / node, pool.root / "swapped"
+        directory.rename(temporary)
+        backup.rename(directory)
+        temporary.rename(backup)
+
+
 def verify_logs_with(pool, address, nodes, helpers):
     """Starts the replicas `nodes` of `address` and the `helpers`, and kills those once `nodes` have verified their logs.
 
-    A node saves its peers' log positions only after 10 s, so the helpers then know of no later one than before.
+    It first creates backups of the helpers, for `hide_rollback`.
     """
+    copy_directories(pool, helpers)
     pool.start_nodes([*helpers, *nodes])
-    shard_id = bytes.fromhex(pool.locate_key(address, timeout="60s")["shard"])
+    # A restarted writer needs the promises of four replicas.
+    pool.save_value(address, "old", timeout="60s")
 
-    def has_caught_up(node):
-        return count_occurrences(pool, node, shard_id) and pool.get_metrics(node).get("catching_up_shards") == 0
+    def has_caught_up():
+        (location,) = pool.query_checked("locate", "--lag", address, timeout="60s")
+        return set(nodes) <= set(location["replicas"]) - set(location["lagging_replicas"])
 
-    require_within(lambda: all(map(has_caught_up, nodes)), 60, f"{nodes} to catch up")
+    require_within(has_caught_up, 60, f"{nodes} to catch up")
     pool.stop_nodes(helpers)
+
+
+@contextmanager
+def hide_rollback(pool, restored, helpers):
+    """Restores the stopped nodes `restored`, and runs the block with `helpers` that hold no receipt to prove that.
+
+    It then stops all nodes and discards what `restored` and `helpers` have stored meanwhile. The log positions in it
+    would make the helpers' current directories look like old disks.
+    """
+    restore_backups(pool, restored)
+    copy_directories(pool, restored)
+    swap_with_backups(pool, helpers if restored else [])
+    yield
+    pool.stop_nodes(pool.processes)
+    restore_backups(pool, restored)
+    swap_with_backups(pool, helpers if restored else [])
 
 
 def start_with_second_writer(pool):

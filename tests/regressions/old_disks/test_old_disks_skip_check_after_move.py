@@ -10,7 +10,7 @@ from regressions.harness.membership import require_lab_success, retire_node, run
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within
 
-from .support import ADDRESS, create_backups, restore_backups, verify_logs_with
+from .support import ADDRESS, create_backups, hide_rollback, verify_logs_with
 
 
 def replace_replicas(pool, nodes):
@@ -40,15 +40,16 @@ def test_old_disks_skip_check_after_move(is_control):
         verify_logs_with(pool, ADDRESS, restored, lagging)
         pool.save_value(ADDRESS, "new", timeout="60s")
         pool.stop_nodes(pool.processes)
-        restore_backups(pool, [] if is_control else restored)
-        pool.start_nodes(restored)
-        pool.wait_until_listening(restored)
-        for node in retired:
-            run_lab_command(pool, pool.get_lab_directory(node.split(".")[0]), "lab", "publish")
-        time.sleep(1)
-        pool.start_nodes(lagging)
         read_value = lambda timeout: pool.get_value(ADDRESS, pool.create_client(lagging[0].split(".")[0]), timeout)
-        answer = read_value("10s")
-        assert answer != (0, "old"), f"expected 'new' or a refusal, got {answer}"
-        pool.start_nodes([pool.nodes[0], third_holder])
-        assert read_value("60s") == (0, "new")
+        with hide_rollback(pool, [] if is_control else restored, lagging):
+            pool.start_nodes(restored)
+            pool.wait_until_listening(restored)
+            for node in retired:
+                run_lab_command(pool, pool.get_lab_directory(node.split(".")[0]), "lab", "publish")
+            time.sleep(1)
+            pool.start_nodes(lagging)
+            answer = read_value("10s")
+            assert answer != (0, "old"), f"expected 'new' or a refusal, got {answer}"
+        pool.start_nodes([pool.nodes[0], third_holder, *restored, *lagging])
+        answer = read_value("60s")
+        assert answer == (0, "new"), answer

@@ -7,16 +7,8 @@ import shutil
 
 from regressions.harness.pool import Pool
 
-from .support import restore_backups, verify_logs_with
+from .support import copy_directories, hide_rollback, verify_logs_with
 from .test_upgrade_needs_five_members import ADDRESS, extract_fixture
-
-
-def swap_with_backups(pool, nodes):
-    for node in nodes:
-        directory, backup, temporary = pool.get_data_directory(node), pool.root / node, pool.root / "swapped"
-        directory.rename(temporary)
-        backup.rename(directory)
-        temporary.rename(backup)
 
 
 def test_pre_upgrade_images_lose_write(is_control):
@@ -28,25 +20,20 @@ def test_pre_upgrade_images_lose_write(is_control):
         extract_fixture(pool)
         restored, other_holders = replicas[:2], [replicas[2], *pool.list_lab_nodes("lab-00")]
         helpers = [node for node in pool.nodes if node not in restored + other_holders]
-        for node in restored + helpers:
-            shutil.copytree(pool.get_data_directory(node), pool.root / node, copy_function=shutil.copy)
+        copy_directories(pool, restored)
         pool.start_nodes(pool.list_lab_nodes("lab-00"))
         verify_logs_with(pool, ADDRESS, replicas[:3], helpers)
         pool.save_value(ADDRESS, "new", timeout="60s")
         pool.stop_nodes(pool.processes)
-        restore_backups(pool, [] if is_control else restored)
-        # The helpers hold a term start with receipts that would prove the rollback, so they run without it meanwhile.
-        swap_with_backups(pool, helpers)
-        pool.start_nodes(restored + helpers)
         config = pool.get_config()
 
         def read_value(timeout):
             shutil.rmtree(config.parent / "state", ignore_errors=True)
             return pool.get_value(ADDRESS, config, timeout)
 
-        exit_code, value = read_value("10s")
-        assert exit_code != 0 or value == "new", f"expected 'new' or a refusal, got {value!r}"
-        pool.stop_nodes(helpers)
-        swap_with_backups(pool, helpers)
-        pool.start_nodes(other_holders + helpers)
+        with hide_rollback(pool, [] if is_control else restored, helpers):
+            pool.start_nodes(restored + helpers)
+            exit_code, value = read_value("10s")
+            assert exit_code != 0 or value == "new", f"expected 'new' or a refusal, got {value!r}"
+        pool.start_nodes(pool.nodes)
         assert read_value("60s") == (0, "new")
