@@ -1,6 +1,9 @@
 //! Scenarios with uneven load: busy writers, full replicas and hot keys.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use jesper_protocol::{PeerMessage, ShardMessage};
 
@@ -29,6 +32,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
 ];
 
 const SHARD_COUNT: usize = 16;
+const MAX_REPLICA_COUNT_DIFFERENCE: usize = 3;
 const HANDOVER_COUNT: usize = 8;
 /// The shortest retry interval of a campaign.
 const MAX_HANDOVER_MILLISECONDS: usize = 100;
@@ -86,11 +90,38 @@ pub fn move_replicas_to_new_node(
     simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
     (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
     simulation.wait_until(SECOND, 90 * SECOND, |simulation| {
-        let [old_count, new_count] = [replicas[0], simulation.nodes.len() - 1]
-            .map(|index| count_shards(simulation, index, ShardRole::Replica));
-        Ok((old_count.abs_diff(new_count) > 3).then(|| format!("the nodes hold {old_count} and {new_count}")))
+        let indexes = [replicas[0], simulation.nodes.len() - 1];
+        let [old_count, new_count] = indexes.map(|index| count_shards(simulation, index, ShardRole::Replica));
+        let group_sizes = list_group_sizes(simulation, indexes)?;
+        let max_difference = compute_min_difference(&group_sizes).max(MAX_REPLICA_COUNT_DIFFERENCE);
+        Ok((old_count.abs_diff(new_count) > max_difference).then(|| {
+            format!("the nodes hold {old_count} and {new_count} shards, in groups of {group_sizes:?}")
+        }))
     })?;
     simulation.finish_run()
+}
+
+/// Returns the shard count of each group, of any owner, that has a replica on one of the nodes `indexes`.
+fn list_group_sizes(simulation: &mut Simulation, indexes: [usize; 2]) -> CheckResult<Vec<usize>> {
+    let (directory, mut sizes) = (simulation.merge_directories()?, BTreeMap::<_, usize>::new());
+    for shard in simulation.pool.labs.iter().flat_map(|lab| directory.list_shards(&lab.id, &KeyRange::full()))
+    {
+        if indexes.iter().any(|&index| shard.descriptor.has_replica_node(&simulation.nodes[index].id)) {
+            *sizes.entry((shard.descriptor.owner, shard.descriptor.slot.id)).or_default() += 1;
+        }
+    }
+    Ok(sizes.into_values().collect())
+}
+
+/// Returns the least difference between two nodes' shard counts that moves of whole groups can reach.
+fn compute_min_difference(group_sizes: &[usize]) -> usize {
+    let differences = group_sizes.iter().fold(BTreeSet::from([0usize]), |differences, &size| {
+        differences
+            .into_iter()
+            .flat_map(|difference| [difference + size, difference.abs_diff(size)])
+            .collect()
+    });
+    differences.first().copied().unwrap_or(0)
 }
 
 pub fn set_small_shard_size(config: &mut Config) {
