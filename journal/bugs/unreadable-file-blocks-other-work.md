@@ -17,5 +17,6 @@
     would make a device's brief outage permanent, and it can hold head blocks and archive entries, which no peer supplies.
   - A replica cannot check an expiry of its versions, so it stays behind until others certify that commit: `test_unreadable_file_blocks_expiry_on_replica`. Skipping the
     check there would let a lying owner understate its charge. Fetching the chains at ten headers a second would take minutes per commit. Both were rejected by reading.
+    That test still fails, because a store is not replaced while two other replicas are down.
 - **Tests:** `test_unreadable_file_blocks_compactions`, `test_unreadable_file_blocks_retry_search`, `test_unreadable_file_blocks_expiry_on_writer`, the store's
   `an_unreadable_*` tests, and the scenario `retry_writes_beside_unreadable_records`, 200 seeds.

@@ -5,6 +5,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from regressions.harness.clock_faults import build_clock_environment
 from regressions.harness.disk_faults import count_occurrences, pause_process
 from regressions.harness.pool import Pool
@@ -168,7 +170,17 @@ def test_unreadable_file_blocks_expiry_on_writer(is_control):
         check_expiry(pool)
 
 
+@pytest.mark.xfail(reason="a replica must read the expired versions to check their size", strict=True)
 def test_unreadable_file_blocks_expiry_on_replica(is_control):
+    """Two other replicas are down, so the replica keeps its damaged store and must check the expiry with it."""
+    with Pool(timeout="60s") as pool:
+        start_with_unreadable_file(pool, pool.nodes[1], is_control)
+        pool.save_value(ADDRESS, "second")
+        pool.stop_nodes(pool.nodes[2:4])
+        check_expiry(pool)
+
+
+def test_unreadable_file_blocks_expiry_after_replacement(is_control):
     """The replica must check the expiry, because two others are down by then."""
     with Pool(*SHORT_GRACE_LAYOUT, timeout="60s") as pool:
         node = start_with_unreadable_file(pool, pool.nodes[1], is_control)
