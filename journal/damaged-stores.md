@@ -30,3 +30,11 @@ A lying or failed co-replica delays the erasure. I accepted that, because a liar
 ## A wrong guess
 
 Two scenarios seemed to show that a needed quarantine was erased. The test disk's search for a value skips subdirectories, so their check could not see the quarantine at all.
+
+## Review
+
+A model that did not write this reviewed it, and found no way to erase a last copy with one liar, after splits or moves, or in a quarantine of an earlier release. It found three gaps in the tests:
+
+- Neither check had a switch. Without `await-other-copies`, `keep_store_while_replica_is_down` fails on 3 of 3 seeds, as does `keep_quarantine_with_last_copies` without `keep-needed-quarantine`.
+- `purge_value_in_unreadable_files` passed without the first check, because two simultaneous replacements need no forced seal. It now requires a shard between them.
+- The test of an expiry had been changed to stop two replicas only after the replacement. In the original order the expiry still waits, so that order is an expected failure again.

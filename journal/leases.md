@@ -45,3 +45,11 @@ would miss. With 15 s, a renewal starts 11 s before the expiry. The upper bound 
 
 `model/src/leases.rs` has 0.9 million states with three directory nodes and 41 million with four, and no violation. Each of its eight mutations violates it, such as dating an answer by its arrival.
 The scenario `retire_running_replicas` fails on 6 of 6 seeds without the expiry, and on 6 of 6 without the wait.
+
+## Review
+
+A model that did not write this reviewed it. A lying directory node renews only its own lab's replicas, of which a shard has one. Both exceptions in the guarantees are real:
+
+- By reading, retired nodes count in their own lists. Four of six one-node labs therefore renew each other's leases for ever. The bug's proof covers that case, because they are most of the pool that they know.
+- Four retired replicas that restart beside a node of the owner vote with their old counter after the seal: `restart_retired_replicas_beside_owner`, expected to fail, does so on 4 of 4 seeds.
+  That node's own lease has expired by then, so it could decline to stand in for one. That leaves the case in which it restarts too. Only a lease at every start closes both, and a start then needs half of the pool. Neither is built.

@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use jesper_types::*;
+use jesper_types::{
+    fault_injection::{Rule, is_enforced},
+    *,
+};
 use rand::seq::IndexedRandom;
 
 use crate::{
@@ -56,6 +59,7 @@ impl DamagedStore {
         self.awaits_reports &= !context.has_elapsed(self.round_started_at, REPORT_LIFETIME);
         if !self.awaits_reports
             || !shards.values().all(|local| local.has_other_copies(context, self.round_started_at))
+                && is_enforced(Rule::AwaitOtherCopies)
         {
             return;
         }
@@ -145,6 +149,7 @@ fn scan_shards(context: &Context, gossip: &Gossip, member: Member, index: u64) -
     if !gossip.has_whole_directory()
         || !context.has_run_with_lease()
         || shards.iter().any(|shard| may_need_quarantine(context, shard, member))
+            && is_enforced(Rule::KeepNeededQuarantine)
     {
         return RepairScanMessage::Unrepaired;
     }

@@ -49,6 +49,8 @@ pub enum Rule {
     ExcludeRetirement,
     ExpireLease,
     AwaitLeaseExpiry,
+    AwaitOtherCopies,
+    KeepNeededQuarantine,
     WithholdValues,
     AttestAge,
     AgeQuorum,

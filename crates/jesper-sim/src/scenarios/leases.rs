@@ -25,6 +25,9 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     renew_leases_through_own_lab after use_large_labs,
 ];
 
+pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
+    list_scenarios![restart_retired_replicas_beside_owner after use_twelve_labs];
+
 fn use_twelve_labs(config: &mut Config) {
     config.node_counts.resize(12, 1);
     config.limits.repair_grace_ms = [1000, 40_000][config.seed as usize % 2];
@@ -42,6 +45,18 @@ pub fn retire_running_replicas(
     partition_nodes(simulation, &[&replicas[1..], &writers[2..]].concat());
     retire_and_write(simulation, &replicas[1..])?;
     require_refused_votes(simulation, &replicas[1..])
+}
+
+/// As [`retire_running_replicas`], but the four then restart. The owner's node takes the place of their leases.
+pub fn restart_retired_replicas_beside_owner(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let retired = roles.replicas[1..].to_vec();
+    retire_running_replicas(simulation, roles)?;
+    for &index in &retired {
+        simulation.nodes[index].is_destroyed = false;
+        simulation.restart_immediately(index)?;
+    }
+    simulation.run_for(5 * SECOND)?;
+    require_refused_votes(simulation, &retired)
 }
 
 /// Four replicas are paused and retired. A request for a vote is the first thing that each handles afterwards.

@@ -115,9 +115,14 @@ pub fn purge_value_in_unreadable_files(
 ) -> CheckResult {
     purge_unreadable_value(simulation, &replicas[..2])?;
     wait_for_erasure(simulation, &replicas[..2])?;
-    let successions = simulation.list_successions(&simulation.merge_directories()?);
+    let directory = simulation.merge_directories()?;
+    let successions = simulation.list_successions(&directory);
     let is_forced = successions.iter().any(|succession| succession.is_forced());
-    ensure!(!is_forced, Durability, "two replicas gave up their copies together");
+    let has_intermediate_shard = directory.list_all_shards(0).any(|shard| {
+        shard.descriptor.owner == simulation.pool.labs[0].id
+            && shard.descriptor.replicas.iter().filter(|replica| replica.incarnation > 0).count() == 1
+    });
+    ensure!(!is_forced && has_intermediate_shard, Durability, "two replicas gave up their copies together");
     simulation.finish_run()
 }
 

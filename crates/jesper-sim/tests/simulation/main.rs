@@ -51,6 +51,7 @@ fn scenarios_violate_no_property() {
 fn scenarios_of_open_bugs_fail() {
     for scenario in &*OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
+            "restart_retired_replicas_beside_owner" => Property::Linearizability,
             "replace_lying_learner" => Property::Convergence,
             name => panic!("{name} has no expected violation"),
         };
@@ -151,6 +152,8 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::ExpireLease | Rule::AwaitLeaseExpiry => {
             (Some("retire_running_replicas"), Property::Linearizability)
         }
+        Rule::AwaitOtherCopies => (Some("keep_store_while_replica_is_down"), Property::Durability),
+        Rule::KeepNeededQuarantine => (Some("keep_quarantine_with_last_copies"), Property::Durability),
         Rule::WithholdValues => (Some("fetch_audited_value_as_client"), Property::Convergence),
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
         Rule::RefuseLostRange => (Some("destroy_every_copy"), Property::Linearizability),
