@@ -308,3 +308,57 @@ Models acting as testers ran the same checker, with more kinds of faults.
 - `test_monitor_pipeline_fails_task` and `test_skipped_sleeps_fail_finished_task` required success, and now require a failure that names the cause.
   A tester judged that a weaker promise: those two bugs were redefined, so that no output is lost, and not fixed.
 - The simulator runs without parity files, and its power losses do not count as reboots, so it overstates availability.
+
+## Release 0.5.0
+
+A model that wrote none of this release's code made the check, with the recorder and checker of 0.3.0 and new fault scripts. They are not in the repository.
+It used the test build on one machine, at load averages of 90 to 200 on 32 cores. Each node had its own tmpfs, and seven pools of 6 to 16 nodes ran.
+Every record is checked as in the first table, except for work receipts, and also for feeds, snapshots, retention and conditional writes.
+
+| Commit | Pools | Operations | Saved writes | Faults | Violations | Planted errors detected |
+|---|---|---|---|---|---|---|
+| 8c78e22f, with the log lines of dd8f76eb | 7 | 312,812 | 49,227 | 117 | None | 21 of 21 |
+| b227cc03 | 7 | 314,746 | 51,694 | 108 | None | 21 of 21 |
+
+No request with the default timeout was refused outside a fault and the 5 s after it. These counts are from b227cc03:
+
+| Promise | Faults | What was recorded |
+|---|---|---|
+| Another lab reads nothing stale with three replicas and the running writer | Two replicas killed or cut off, and one of the other three lies | 1,807 gets, 417 ranges and 286 histories of other labs, beside 2,169 saved writes |
+| Without the running writer, three replicas serve no other lab and open no term | The writer paused, or killed and restarted | No such answer or save, and 51 refused reads. With a fourth replica, 594 saves in 6 s |
+| A deposed writer serves nothing stale | It and one replica lose the other nodes but no client; then two current replicas stop in turn | 586 reads of other labs with three current replicas, none with two |
+| Two old disks lose nothing | Writes are saved on three replicas. Two return from copies, in place and unmarked, without the third; once after a kill of all nodes | Four such rollbacks past 846 saves, three of them unnoticed by peers. All 111 reads were refused, and every write was read back later |
+| Restarts, pauses and full disks cost no answer | Kills, pauses, slow nodes, partitions, single rollbacks, 4 kills of the whole pool, 5 sets of full file systems with 4 restarts on one | 23,687 saves in the two pools with random faults |
+| An empty or foreign directory stops the node | 1 start on an empty one, 4 emptied while running, 5 starts on another node's store | All 10 exited with an error, and all 5 nodes rejoined after `replace-disk` |
+| Retired replicas stop voting before the seal | Four keep running in a partition with two clients, with a lease of 15 s; two later restart there | 1,648 answers until 13.9 s, the successor's first save at 18.2 s, then 87 refusals and no answer |
+| No honest replica fails an audit | All of these | 1,937 passed spot checks, 42 missed ones, and no failed audit |
+| Wall clocks change no answer, and remove no version early | 11 steps of 20 s to a year, both ways, on 1 to 16 nodes, with a retention of 6 s | `status` reported 9 of them as `wrong_clock` |
+| No confirmed change to a lab's list is undone | Two copies of the directory run commands during 34 outages; 5 commands are killed | 63 confirmed additions, revocations and weights, all in the final list, and 25 commands that exited with 4. The keys of 41 users were tried |
+| No client silently misses a lost write, and `gc` removes no needed chunk | Four disks replaced while two replicas lag, with a quarter of the puts in chunks, and `gc` throughout | 133 lost writes, none missed silently. `accept-loss` listed 8 incomplete versions, also after `gc --force`; the 6 failed final reads were among them |
+| A fork yields evidence within 30 s | One fork by the lying lab | At every honest node after 0.4 s |
+
+The row on lost writes is from a further run. In the first, and in one repetition, the lag outlasted `repair_grace_ms`, and the possible loss lost no write.
+
+### The checker fails when it should
+
+The planted errors include a lost write, a stale read by the owner and by another lab, an omitted key, an undone revocation and an unlisted lost chunk.
+A build without two rules also failed, so these fault scripts do reach them:
+
+| Disabled rule | Violations |
+|---|---|
+| Every start is unverified | 28 wrong answers after the rollback of two replicas |
+| A lease expires | 992 answers of retired replicas after the successor's first save |
+
+### Wrong guesses
+
+- The first rollback script copied the disks before it cut off the lagging replicas. They remembered later log positions, so they exposed some rollbacks before the verification mattered.
+- The first partition only reset the packets of a connection's initiator. One retired replica learned of its retirement, probably through an idle connection, and the reads ended after 0.4 s instead of with the lease.
+- The checker had four false reports, and now accepts exactly these cases. A refusal is `Verification` if it names the liar. A snapshot from before a loss still lists lost versions, whose reads fail.
+  It still serves a value of which only an amendment was lost. Cancelling a failed put of a new key writes a tombstone.
+- Five running replicas do not always serve reads without the owner. Two that peers have exposed as rolled back are learners until the owner returns, so only three vote.
+
+### Not covered
+
+Power losses, because tmpfs drops no unsynced write; separate machines, the release build and large pools; a lying owner with an accomplice, which only `model/` and the simulator
+check; a replica that fetches values on demand; unreadable files; leases of 10 minutes; clients' clocks; key rotation, admissions and removals; work receipts, quotas, S3, Python and upgrades.
+Barriers were not counted on the nodes: a read of another lab counts as one if it ran wholly while two replicas were down. The client library, not the checker, verifies signatures.
