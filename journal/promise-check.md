@@ -328,12 +328,12 @@ No request with the default timeout was refused outside a fault and the 5 s afte
 | Without the running writer, three replicas serve no other lab and open no term | The writer paused, or killed and restarted | No such answer or save, and 51 refused reads. With a fourth replica, 594 saves in 6 s |
 | A deposed writer serves nothing stale | It and one replica lose the other nodes but no client; then two current replicas stop in turn | 586 reads of other labs with three current replicas, none with two |
 | Two old disks lose nothing | Writes are saved on three replicas. Two return from copies, in place and unmarked, without the third; once after a kill of all nodes | Four such rollbacks past 846 saves, three of them unnoticed by peers. All 111 reads were refused, and every write was read back later |
-| Restarts, pauses and full disks cost no answer | Kills, pauses, slow nodes, partitions, single rollbacks, 4 kills of the whole pool, 5 sets of full file systems with 4 restarts on one | 23,687 saves in the two pools with random faults |
+| Restarts, pauses and full disks cost no answer | Kills, pauses, slow nodes, partitions, single rollbacks, 4 kills of every node without another fault, 5 sets of full file systems with 4 restarts on one | 23,687 saves in the two pools with random faults |
 | An empty or foreign directory stops the node | 1 start on an empty one, 4 emptied while running, 5 starts on another node's store | All 10 exited with an error, and all 5 nodes rejoined after `replace-disk` |
 | Retired replicas stop voting before the seal | Four keep running in a partition with two clients, with a lease of 15 s; two later restart there | 1,648 answers until 13.9 s, the successor's first save at 18.2 s, then 87 refusals and no answer |
 | No honest replica fails an audit | All of these | 1,937 passed spot checks, 42 missed ones, and no failed audit |
 | Wall clocks change no answer, and remove no version early | 11 steps of 20 s to a year, both ways, on 1 to 16 nodes, with a retention of 6 s | `status` reported 9 of them as `wrong_clock` |
-| No confirmed change to a lab's list is undone | Two copies of the directory run commands during 34 outages; 5 commands are killed | 63 confirmed additions, revocations and weights, all in the final list, and 25 commands that exited with 4. The keys of 41 users were tried |
+| No confirmed change to a lab's list is undone | Two copies of the directory run commands during 34 outages; 5 commands are killed | 63 confirmed additions, revocations and weights, none undone in the final list, and 25 commands that exited with 4. The keys of 41 users were tried |
 | No client silently misses a lost write, and `gc` removes no needed chunk | Four disks replaced while two replicas lag, with a quarter of the puts in chunks, and `gc` throughout | 133 lost writes, none missed silently. `accept-loss` listed 8 incomplete versions, also after `gc --force`; the 6 failed final reads were among them |
 | A fork yields evidence within 30 s | One fork by the lying lab | At every honest node after 0.4 s |
 
