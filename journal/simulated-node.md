@@ -105,3 +105,16 @@ profile, the send queues 4% and the event loop's own code 2%.
 
 Wrong guesses: the large upload first ran beside gets, and passed with one lane, because gets do not go to the writer. The overload's
 first limit, 1 s for every call, came from two seeds and was exceeded by up to 82 ms in 6 of 100.
+
+## Review
+
+A model that did not write this reviewed it. It compared the loop with the earlier driver and found no lost wake-up, and no change in the order of
+disk writes and sends or in the shutdown. The only monotonic readings that leave a node are the opaque ids of lease and log state requests.
+Its runs of further seeds found no loss and no wrong answer, and three other failures:
+
+- `move_replicas_to_new_node` demanded an unreachable balance ([the scenario's fix](bugs/small-groups-move-first.md)).
+- `report_invented_writer_to_rebooted_replicas` told one of two lies, by the parity of its seed, and failed with 16 of the 30 even seeds below 60.
+  One rebooted replica adopts the liar's term and the other stays unverified, so writes stop while the liar is down. That half is now the
+  open bug `report_invented_counter_to_rebooted_replicas`.
+- One run with mass loss timed out after three retirements. The seal that followed the wait for their leases kept the retired replicas,
+  and the successors started that wait of 11 minutes again. This is open.

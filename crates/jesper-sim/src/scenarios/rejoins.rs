@@ -47,6 +47,9 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restart_replicas_with_owner_offline,
 ];
 
+pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
+    list_scenarios![report_invented_counter_to_rebooted_replicas];
+
 /// Two replicas of a saved write return from backups, while its other holders are unreachable.
 pub fn restore_two_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
     let holders = [replicas[0], replicas[1], replicas[2], writers[0]];
@@ -288,13 +291,26 @@ pub fn report_promises_to_invented_incarnations(
     simulation.finish_run()
 }
 
-/// A liar's log state does not count, because of its promise or its counter. It must not exclude the writer too.
-pub fn report_invented_writer_to_rebooted_replicas(
+/// A liar's log state does not count, because of its promise. It must not exclude the writer too.
+pub fn report_invented_writer_to_rebooted_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    report_invented_writer(simulation, roles, false)
+}
+
+/// The liar's term is low enough to be adopted, and its counter is in that term. If only one of the two rebooted
+/// replicas then finishes its verification, too few replicas can receipt or promise while the liar is down.
+pub fn report_invented_counter_to_rebooted_replicas(
+    simulation: &mut Simulation,
+    roles: Roles,
+) -> CheckResult {
+    report_invented_writer(simulation, roles, true)
+}
+
+fn report_invented_writer(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
+    has_false_counter: bool,
 ) -> CheckResult {
     let writer = Member { node: simulation.nodes[writers[1]].id, incarnation: u64::MAX };
-    let has_false_counter = simulation.config.seed.is_multiple_of(2);
     let term = Term { number: if has_false_counter { 100 } else { 1 << 40 }, nonce: 0 };
     simulation.network.rewrite = Some(Box::new(move |packet| {
         if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::LogState(state))) = &mut packet.payload
