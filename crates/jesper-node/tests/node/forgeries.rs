@@ -24,8 +24,9 @@ async fn start_pool_with_record() -> (TestPool, RecordClient) {
 
 async fn put_on_all_replicas(pool: &TestPool, client: &RecordClient, value: &'static str) {
     let counter = client.put(create_key("a"), value).await.unwrap().header.counter.commit;
+    // Another lab's tally can add a read barrier at any time, above all while replicas are starting.
     for index in 1..6 {
-        wait_until(async || get_last_counter(client, pool.get_node(index).id).await == Some(counter)).await;
+        wait_until(async || get_last_counter(client, pool.get_node(index).id).await >= Some(counter)).await;
     }
 }
 
@@ -34,19 +35,26 @@ async fn get_last_counter(client: &RecordClient, node: NodeId) -> Option<Counter
     shards.iter().find(|shard| shard.owner == client.lab())?.last_counter
 }
 
-/// Returns the writer's next commit, which reaches no replica.
+/// Returns the writer's next write, which reaches no replica, once node 1 holds the commit before it.
 async fn withhold_next_commit(pool: &TestPool, client: &RecordClient) -> Arc<Commit> {
     let (sender, mut withheld_commits) = mpsc::unbounded_channel();
+    let mut is_withholding = false;
     pool.intercept_messages(0, move |message| {
-        if let PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) = message {
-            let _ = sender.send(commit);
+        if let PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) = &message
+            && commit.body.mutations().iter().any(|mutation| mutation.key == create_key("b"))
+        {
+            is_withholding = true;
+            let _ = sender.send(commit.clone());
         }
-        None
+        (!is_withholding).then_some(message)
     });
-    tokio::select! {
+    let commit = tokio::select! {
         commit = withheld_commits.recv() => commit.unwrap(),
         result = client.put(create_key("b"), "second") => panic!("a withheld write ended with {result:?}"),
-    }
+    };
+    let get_sequence = async || get_last_counter(client, pool.get_node(1).id).await.unwrap().sequence;
+    wait_until(async || get_sequence().await + 1 == commit.head.counter.sequence).await;
+    commit
 }
 
 #[tokio::test]
@@ -222,7 +230,8 @@ async fn lying_replicas_never_cause_a_wrong_answer() {
 async fn resuming_a_running_shard_succeeds_and_starts_no_term() {
     let (pool, client) = start_pool_with_record().await;
     let shard = client.locate(client.lab(), create_key("a").as_bytes()).await.unwrap().shard;
-    let expected = get_last_counter(&client, pool.get_node(1).id).await;
+    let get_term = async || get_last_counter(&client, pool.get_node(1).id).await.unwrap().term;
+    let expected = get_term().await;
     client.resume_shard(&shard).await.unwrap();
-    assert_eq!(get_last_counter(&client, pool.get_node(1).id).await, expected);
+    assert_eq!(get_term().await, expected);
 }
