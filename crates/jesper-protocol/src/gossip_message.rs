@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::wire::VersionReservation;
 use jesper_types::{
-    CertifiedHead, Counter, Evidence, Hash, LabId, MembershipDigest, MembershipUpdate, Proof, ShardId,
-    Succession, Timestamp,
+    CertifiedHead, Counter, Evidence, Hash, LabId, MembershipDigest, MembershipUpdate, Proof, PublicKey,
+    ShardId, Succession, Timestamp,
 };
-
-use crate::reservation_table::{LockScope, StoredReservation};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum GossipMessage {
@@ -63,4 +62,17 @@ pub struct ShardSize {
     pub shard: ShardId,
     pub head: Arc<CertifiedHead>,
     pub proof: Proof,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum LockScope {
+    Pool,
+    Lab(LabId),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StoredReservation {
+    pub reservation: VersionReservation,
+    /// The lab's root key at the time of the grant.
+    pub root_key: Option<PublicKey>,
 }

@@ -1,20 +1,14 @@
 //! The fencing tokens of membership changes: per lab, and for the set of labs, the highest version that this node has
 //! granted. They are in the ledger's metadata.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::VersionReservation;
-use jesper_types::{LabId, Membership, NodeList, PublicKey, RESERVED_VERSION_STEP, decode, encode};
+use jesper_types::{Membership, NodeList, RESERVED_VERSION_STEP, decode, encode};
 
 use crate::context::Context;
+use crate::gossip_message::{LockScope, StoredReservation};
 
 const METADATA_PREFIX: &[u8] = b"membership/reservation/";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum LockScope {
-    Pool,
-    Lab(LabId),
-}
 
 impl LockScope {
     pub(crate) fn find_current_list(self, membership: &Membership) -> Option<&NodeList> {
@@ -25,13 +19,6 @@ impl LockScope {
     fn get_metadata_key(self) -> Vec<u8> {
         [METADATA_PREFIX, &encode(&self)].concat()
     }
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct StoredReservation {
-    pub reservation: VersionReservation,
-    /// The lab's root key at the time of the grant.
-    pub root_key: Option<PublicKey>,
 }
 
 impl StoredReservation {

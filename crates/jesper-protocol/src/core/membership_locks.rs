@@ -11,7 +11,7 @@ use jesper_types::wire::{LockAction, MEMBERSHIP_LEASE_US, Refusal, Response};
 use jesper_types::{LabId, Membership, MembershipUpdate, Principal, PublicKey, Timestamp, Verifier};
 
 use super::{Core, deferred_input::estimate_verification_us};
-use crate::reservation_table::LockScope;
+use crate::gossip_message::LockScope;
 
 #[derive(Default)]
 pub(super) struct MembershipLocks(BTreeMap<LockScope, (LockHolder, Timestamp)>);

@@ -14,7 +14,8 @@ use super::overlay::is_directory_node;
 use super::{Gossip, GossipMessage};
 use crate::MILLISECOND;
 use crate::context::Context;
-use crate::reservation_table::{Claim, LockScope, StoredReservation};
+use crate::gossip_message::{LockScope, StoredReservation};
+use crate::reservation_table::Claim;
 
 const REQUEST_INTERVAL: u64 = 500 * MILLISECOND;
 

@@ -7,7 +7,8 @@ use jesper_types::wire::{Refusal, Response, VersionClaim, VersionReservation};
 use jesper_types::{MAX_ROOT_ROTATIONS, MembershipUpdate, NodeList, Principal, hash_object};
 
 use crate::core::{Core, deferred_input::estimate_verification_us};
-use crate::reservation_table::{Claim, LockScope, StoredReservation};
+use crate::gossip_message::{LockScope, StoredReservation};
+use crate::reservation_table::Claim;
 
 /// A node list and its key ring.
 const MAX_PUBLISHED_UPDATES: usize = 2;
