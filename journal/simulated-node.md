@@ -114,7 +114,7 @@ Its runs of further seeds found no loss and no wrong answer, and three other fai
 
 - `move_replicas_to_new_node` demanded an unreachable balance ([the scenario's fix](bugs/small-groups-move-first.md)).
 - `report_invented_writer_to_rebooted_replicas` told one of two lies, by the parity of its seed, and failed with 16 of the 30 even seeds below 60.
-  One rebooted replica adopts the liar's term and the other stays unverified, so writes stop while the liar is down. That half is now the
-  open bug `report_invented_counter_to_rebooted_replicas`.
+  One rebooted replica adopts the liar's term and the other stays unverified, so writes stop while the liar is down. That half is now
+  `report_invented_counter_to_rebooted_replicas`, and [fixed](bugs/liar-blocks-rebooted-replicas.md#the-same-stall-with-an-invented-counter).
 - Two of 296 runs with mass loss timed out after two or three retirements. The seal that followed the wait for their leases kept the retired replicas,
   and the successors started that wait of 11 minutes again. This is open.

@@ -168,7 +168,7 @@ impl LocalShard {
         let head = heads.min_by_key(|head| head.counter)?.clone();
         if self.rejoin.is_log_unverified {
             context.ledger.put_metadata(&get_early_promise_key(&self.shard.id), Vec::new());
-            self.restore_promise(context);
+            self.restore_promise(context, self.find_highest_promise(context, |_| true));
         }
         Some(head)
     }
@@ -186,12 +186,15 @@ impl LocalShard {
         self.rejoin.may_be_retired = self.rejoin.may_be_retired && !self.can_exclude_retirement(context);
         let last_counter = self.get_quorum_head(context).map(|head| head.counter);
         // Resuming after a fork and forcing a seal have their own rules, and need this member's promise.
-        if self.rejoin.is_log_unverified
-            && (self.find_stopping_fork(context).is_some()
-                || self.may_have_lost_values(context)
-                || self.holds_saved_writes(context, last_counter))
+        let skips_comparison = self.rejoin.is_log_unverified
+            && (self.find_stopping_fork(context).is_some() || self.may_have_lost_values(context));
+        if skips_comparison || self.rejoin.is_log_unverified && self.holds_saved_writes(context, last_counter)
         {
-            self.restore_promise(context);
+            // A member whose log is not covered counts as silent, so its promise is not needed either.
+            let is_included =
+                |state: &LogState| skips_comparison || self.covers_log(context, last_counter, state);
+            let promise = self.find_highest_promise(context, is_included);
+            self.restore_promise(context, promise);
             self.rejoin.may_have_joined_successor = true;
             self.rejoin.set_log_unverified(context, &self.shard.id, false);
         }
@@ -313,7 +316,7 @@ impl LocalShard {
         let counters =
             BTreeSet::from_iter(self.rejoin.log_states.values().filter_map(|state| state.last_counter));
         let counter = counters.into_iter().find(|&counter| self.holds_saved_writes(context, Some(counter)));
-        let term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
+        let term = self.find_highest_promise(context, |_| true).map(|(_, term)| term).unwrap_or_default();
         let targets = [self.rejoin.verification_target, counter.map(|counter| (counter, term))];
         self.rejoin.verification_target = targets.into_iter().flatten().min();
     }
@@ -339,7 +342,7 @@ impl LocalShard {
     /// Before a lab's first commit, that is the candidate with the highest promise.
     fn find_last_writer(&self, context: &Context) -> Option<Member> {
         let signer = self.get_quorum_head(context).map(|head| head.signer);
-        signer.or_else(|| self.find_highest_promise(context).map(|(writer, _)| writer))
+        signer.or_else(|| self.find_highest_promise(context, |_| true).map(|(writer, _)| writer))
     }
 
     /// Lists the last writer, and each node with a later promise. Each knows only the writes of its own terms.
@@ -370,20 +373,24 @@ impl LocalShard {
     }
 
     /// Skips a promise to an unknown writer, or far above all others. It may be a lie that would prevent later terms.
-    fn find_highest_promise(&self, context: &Context) -> Option<(Member, Term)> {
+    fn find_highest_promise(
+        &self,
+        context: &Context,
+        is_included: impl Fn(&LogState) -> bool,
+    ) -> Option<(Member, Term)> {
         let get_highest_number =
             |state: &LogState| state.promised_terms.iter().map(|(_, term)| term.number).max();
         let numbers = self.rejoin.log_states.values().filter_map(get_highest_number).collect();
         let limit = select_term_number(numbers, self.promise_state.term().number, false, |number| number);
         let promises = self
-            .list_known_promises(|_| true)
+            .list_known_promises(is_included)
             .filter(|(writer, term)| term.number <= limit && self.is_known_writer(context, writer));
         promises.max_by_key(|(_, term)| *term)
     }
 
     /// An old disk also lacks promises. If a term has started with one of them, a compared member reports that term.
-    fn restore_promise(&mut self, context: &mut Context) {
-        if let Some((writer, term)) = self.find_highest_promise(context) {
+    fn restore_promise(&mut self, context: &mut Context, promise: Option<(Member, Term)>) {
+        if let Some((writer, term)) = promise {
             self.raise_promise(context, writer, term);
         }
     }
@@ -428,7 +435,8 @@ impl LocalShard {
         context: &Context,
         is_selected: F,
     ) -> impl Fn(&LogState) -> bool + Copy + use<F> {
-        let restored_term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
+        let restored_term =
+            self.find_highest_promise(context, is_selected).map(|(_, term)| term).unwrap_or_default();
         let max_term = restored_term.max(self.promise_state.term());
         move |state| is_selected(state) && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
     }

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_protocol::{PeerMessage, ShardMessage, message::LogState};
 use jesper_types::{
     KeyRange, Member, NodeState, ShardId, Term,
     wire::{Request, Response},
@@ -31,6 +31,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restore_two_replicas_without_promise_to_new_incarnation,
     report_promises_to_invented_incarnations,
     report_invented_writer_to_rebooted_replicas,
+    report_invented_counter_to_rebooted_replicas,
+    report_invented_term_to_one_rebooted_replica,
     reboot_replicas_in_turn_beside_invented_writer,
     open_shard_after_second_restart,
     move_two_replicas_to_rebooted_nodes,
@@ -47,8 +49,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restart_replicas_with_owner_offline,
 ];
 
-pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
-    list_scenarios![report_invented_counter_to_rebooted_replicas];
+/// A term that is above the writer's, and low enough for a replica to restore a reported promise of it.
+const ADOPTABLE_TERM: Term = Term { number: 100, nonce: 0 };
 
 /// Two replicas of a saved write return from backups, while its other holders are unreachable.
 pub fn restore_two_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
@@ -293,35 +295,51 @@ pub fn report_promises_to_invented_incarnations(
 
 /// A liar's log state does not count, because of its promise. It must not exclude the writer too.
 pub fn report_invented_writer_to_rebooted_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
-    report_invented_writer(simulation, roles, false)
+    report_invented_writer(simulation, roles, |_, state, writer| {
+        state.promised_terms = vec![(writer, Term { number: 1 << 40, nonce: 0 })];
+    })
 }
 
-/// The liar's term is low enough to be adopted, and its counter is in that term. If only one of the two rebooted
-/// replicas then finishes its verification, too few replicas can receipt or promise while the liar is down.
+/// The liar's term is low enough to be adopted, and its counter is in that term. Its log state does not count, so
+/// the first replica to finish its verification must not adopt the term, which would exclude the writer for both.
 pub fn report_invented_counter_to_rebooted_replicas(
     simulation: &mut Simulation,
     roles: Roles,
 ) -> CheckResult {
-    report_invented_writer(simulation, roles, true)
+    report_invented_writer(simulation, roles, |_, state, writer| {
+        state.promised_terms = vec![(writer, ADOPTABLE_TERM)];
+        state.last_counter.iter_mut().for_each(|counter| counter.term = ADOPTABLE_TERM);
+    })
+}
+
+/// The liar's log state counts, so one rebooted replica adopts its term. The other must still finish its verification,
+/// because the next term needs the promises of both.
+pub fn report_invented_term_to_one_rebooted_replica(
+    simulation: &mut Simulation,
+    roles: Roles,
+) -> CheckResult {
+    let target = Endpoint::Node(roles.replicas[0]);
+    report_invented_writer(simulation, roles, move |destination, state, writer| {
+        if destination == target {
+            state.promised_terms = vec![(writer, ADOPTABLE_TERM)];
+        } else {
+            // The receiver ignores a reply to another request.
+            state.request_id = 0;
+        }
+    })
 }
 
 fn report_invented_writer(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
-    has_false_counter: bool,
+    falsify_state: impl Fn(Endpoint, &mut LogState, Member) + 'static,
 ) -> CheckResult {
     let writer = Member { node: simulation.nodes[writers[1]].id, incarnation: u64::MAX };
-    let term = Term { number: if has_false_counter { 100 } else { 1 << 40 }, nonce: 0 };
     simulation.network.rewrite = Some(Box::new(move |packet| {
         if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::LogState(state))) = &mut packet.payload
             && packet.source == Endpoint::Node(replicas[4])
         {
-            state.promised_terms = vec![(writer, term)];
-            state
-                .last_counter
-                .iter_mut()
-                .filter(|_| has_false_counter)
-                .for_each(|counter| counter.term = term);
+            falsify_state(packet.destination, state, writer);
         }
     }));
     // The liar answers first.

@@ -52,7 +52,7 @@ fn scenarios_of_open_bugs_fail() {
     for scenario in &*OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
             "restart_retired_replicas_beside_owner" => Property::Linearizability,
-            "replace_lying_learner" | "report_invented_counter_to_rebooted_replicas" => Property::Convergence,
+            "replace_lying_learner" => Property::Convergence,
             name => panic!("{name} has no expected violation"),
         };
         let mut violations = (0..SEED_COUNT).filter_map(|seed| scenario.run(seed, Options::default()).err());
