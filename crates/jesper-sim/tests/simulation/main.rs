@@ -64,6 +64,15 @@ fn scenarios_of_open_bugs_fail() {
     }
 }
 
+/// A protocol change can alter a seed's faults, so a seed that passes does not prove a fix.
+#[test]
+fn seeds_of_open_bugs_fail() {
+    [(136, false), (31082, true)].into_par_iter().for_each(|(seed, has_mass_loss)| {
+        let violation = find_violation(None, seed, Options { has_mass_loss, ..Options::default() });
+        assert_eq!(violation.map(|violation| violation.property), Some(Property::Convergence), "seed {seed}");
+    });
+}
+
 #[test]
 fn large_group_gets_its_own_node_in_every_seed() {
     (1..16).into_par_iter().for_each(|seed| {
