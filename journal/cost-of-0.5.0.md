@@ -1,23 +1,55 @@
 # What release 0.5.0 costs in speed
 
-The release adds safety rules, and moves the node's event loop into a crate of its own. We compared b227cc0 with fc792cd, the commit before that work.
+The release adds safety rules, and moves the node's event loop into a crate of its own. We compared b227cc0, and later 5f8e6a8, with fc792cd, the commit before that work.
 The fixes and the extraction were measured only together, so no difference below can be attributed to one of them.
 
-**The main job's comparison is inconclusive, because the host was busy.** The median node CPU time per update rose from 570 to 659 µs (16%),
-but fc792cd alone ranged from 532 to 845 µs. At a low load, the wide-area benchmark shows no cost beyond the variation between its runs.
+**At 15,000 updates a second, the release takes no more node CPU time per update (median 1,162 against 1,171 µs), and 7% more memory (7.5 against 7.0 GB).**
+The latency ranges overlap. The comparison at 30,000 is inconclusive, because the host was busy, so the cost near saturation is unknown.
+At a low load, the wide-area benchmark shows no cost beyond the variation between its runs.
 
 ## Method
 
-A new virtual machine that ran nothing else: 32 AMD EPYC cores, 128 GiB, Linux 6.18, ext4. Its host had other tenants. The commits alternated, three runs each,
-and none was repeated or left out. Each commit's first run directly followed its two [wide-area runs](wide-area-benchmark.md).
+For each comparison, a new virtual machine that ran nothing else: 32 AMD EPYC cores, 128 GiB, Linux 6.18, ext4. Its host had other tenants. The commits alternated, three runs each,
+and none was repeated or left out. At 30,000 updates a second, each commit's first run directly followed its two [wide-area runs](wide-area-benchmark.md).
 
 ```sh
 cargo build --release --locked -p jesper -p jesper-bench
 ulimit -n "$(ulimit -Hn)"
+python3 benchmarks/main_job.py target/release/jesper-bench --rates 15000 --seconds 15 --warmup 20s --preload 1000000
 python3 benchmarks/main_job.py target/release/jesper-bench --rates 30000 --preload 60000 --seconds 15 --warmup 12s --timeout 3s
 ```
 
-## The main job
+## The main job at 15,000 updates a second
+
+In the order of execution. Every run passed the check of its answers, and refused nothing. Latencies are p50 / p99 in milliseconds.
+
+| Commit | Saved per second | Put | Get | Range | Task | Slowest owner's p99 | CPU µs per update, nodes + clients | Updates per commit | Memory of all nodes |
+|---|---|---|---|---|---|---|---|---|---|
+| fc792cd | 14,901 | 45 / 154 | 11 / 35 | 12 / 46 | 39 / 123 | 168 | 1,177 + 398 | 2.05 | 7.1 GB |
+| 5f8e6a8 | 14,951 | 36 / 123 | 10 / 32 | 12 / 42 | 34 / 114 | 143 | 1,158 + 409 | 1.90 | 7.5 GB |
+| fc792cd | 14,932 | 37 / 124 | 9 / 27 | 10 / 34 | 35 / 106 | 141 | 1,169 + 404 | 1.93 | 7.0 GB |
+| 5f8e6a8 | 14,949 | 31 / 102 | 9 / 25 | 10 / 32 | 31 / 97 | 127 | 1,162 + 410 | 1.84 | 7.4 GB |
+| fc792cd | 14,948 | 31 / 84 | 8 / 21 | 9 / 25 | 33 / 85 | 113 | 1,171 + 408 | 1.83 | 7.0 GB |
+| 5f8e6a8 | 14,894 | 36 / 126 | 9 / 25 | 10 / 33 | 35 / 108 | 145 | 1,168 + 410 | 1.92 | 7.5 GB |
+
+The host measured the same runs, set-up included.
+
+| Commit | Wall time | CPU time | Wait of the virtual CPUs for the host | Its share of 32 cores | Initial splits | Preload |
+|---|---|---|---|---|---|---|
+| fc792cd | 57 s | 1,208 s | 27.0 s | 1.5% | 2.1 s | 10.3 s |
+| 5f8e6a8 | 54 s | 1,187 s | 7.9 s | 0.5% | 0.7 s | 8.2 s |
+| fc792cd | 53 s | 1,151 s | 6.4 s | 0.4% | 1.9 s | 7.2 s |
+| 5f8e6a8 | 52 s | 1,167 s | 2.4 s | 0.1% | 0.7 s | 7.5 s |
+| fc792cd | 53 s | 1,144 s | 2.7 s | 0.2% | 0.8 s | 7.5 s |
+| 5f8e6a8 | 53 s | 1,181 s | 1.9 s | 0.1% | 0.7 s | 7.9 s |
+
+- Node CPU time per update is 0.8% lower, and the clients' is 1.5% higher. The whole run's median CPU time is 2.6% higher, inside the range of fc792cd.
+- **The memory cost is real:** 0.4 to 0.5 GB in every pair, or about 4 MB per node. Its cause was not isolated.
+- The median put p99 is 123 against 124 ms. Three runs that range from 84 to 154 ms cannot show a small difference.
+- Node CPU time per update is twice that at 30,000, and a commit holds half as many updates. The preload differs too, so the two comparisons' figures are not comparable.
+  Larger commits under load could also hide a small cost per commit.
+
+## The main job at 30,000 updates a second
 
 In the order of execution. Every run passed the check of its answers. Latencies are p50 / p99 in milliseconds.
 
@@ -47,8 +79,6 @@ The host measured the same runs, set-up included. The first two rows also includ
 - Two figures suggest a real cost. The nodes' peak memory was higher in every run of b227cc0, 6.9 to 7.3 against 6.2 to 6.7 GB, although overload raises it too.
   Its last two runs took 14% more CPU time in all than those of fc792cd, for 2% more saved updates. Neither cause was isolated.
 
-The next comparison should use a rate that leaves cores idle, such as 15,000, so that a busy host does not overload the pool.
-
 ## The wide-area pool
 
 The fault-free phases (`ramp` and `before`) of the two wide-area runs of each commit, at 1,800 updates a second on 24 one-core servers. Nothing was refused.
@@ -60,7 +90,7 @@ The fault-free phases (`ramp` and `before`) of the two wide-area runs of each co
 
 ## Earlier releases
 
-The main job's command above with `--seconds 8`, on a machine that ran nothing else. Each pair of rows comes from three alternating runs. No operation was refused.
+The command for 30,000 updates a second with `--seconds 8`, on a machine that ran nothing else. Each pair of rows comes from three alternating runs. No operation was refused.
 During each run of the last pair, the virtual CPUs together waited 50 to 124 s for a busy host. Two of its three runs of 0.4.1 have a clearly worse p99, whose cause was not isolated.
 
 | Release | Put p99 | Get p99 | Range p99 | Node CPU per update | Initial splits |
