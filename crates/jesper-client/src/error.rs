@@ -18,10 +18,10 @@ pub enum Error {
     InvalidArgument(String),
     /// Too few members answered in time. No node reported that it accepted the write.
     #[error("unavailable: {0}. Next step: {next_step}", next_step = .0.suggest_next_step())]
-    Unavailable(Answers),
+    Unavailable(NodeOutcomes),
     /// The write is not known to be saved, but it may have taken effect or may still do so.
     #[error("the write may still take effect: {0}. Next step: read the key before you repeat the write; {next_step}", next_step = .0.suggest_next_step())]
-    OutcomeUnknown(Answers),
+    OutcomeUnknown(NodeOutcomes),
     /// A proved read shows that the write's condition failed and that the write never applies.
     #[error(
         "version conflict: the current version is {version}. Next step: read the key again, and retry with its version"
@@ -30,7 +30,7 @@ pub enum Error {
     /// No answer could be proved, and at least one member sent data that failed verification. A write may
     /// still take effect.
     #[error("verification failed: {0}. Next step: {next_step}", next_step = .0.suggest_next_step())]
-    Verification(Answers),
+    Verification(NodeOutcomes),
     /// A proof file or an exported proof failed verification.
     #[error("verification failed: {0}")]
     InvalidProof(Violation),
@@ -65,11 +65,11 @@ pub enum Error {
 
 /// The last answer of each node that an operation asked, by node name.
 #[derive(Clone, Debug, Default)]
-pub struct Answers(pub Vec<(String, Answer)>);
+pub struct NodeOutcomes(pub Vec<(String, NodeOutcome)>);
 
 /// What one node contributed to a failed operation.
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum Answer {
+pub enum NodeOutcome {
     #[error("no reply before the timeout")]
     NoReply,
     #[error("is overloaded, so the request was not sent; retry later")]
@@ -153,11 +153,11 @@ impl Error {
     }
 }
 
-impl Answers {
+impl NodeOutcomes {
     /// Returns the verification failures among the answers.
     pub fn list_violations(&self) -> impl Iterator<Item = &Violation> {
         self.0.iter().filter_map(|(_, answer)| match answer {
-            Answer::Invalid(violation) => Some(violation),
+            NodeOutcome::Invalid(violation) => Some(violation),
             _ => None,
         })
     }
@@ -165,16 +165,16 @@ impl Answers {
     /// Returns what the user can do about the most specific cause among the answers.
     pub fn suggest_next_step(&self) -> &'static str {
         let count_answers =
-            |is_match: fn(&Answer) -> bool| self.0.iter().filter(|(_, answer)| is_match(answer)).count();
+            |is_match: fn(&NodeOutcome) -> bool| self.0.iter().filter(|(_, answer)| is_match(answer)).count();
         // Three replicas receipted the watermark. Fewer answers can be from one liar and two lagging replicas.
-        if count_answers(Answer::lacks_required_head) >= QUORUM_SIZE {
+        if count_answers(NodeOutcome::lacks_required_head) >= QUORUM_SIZE {
             "the replicas lack writes that this client has seen, so ask the pool's operators whether they restored it \
              from backups. Only if they did, delete the state_directory that the client config names, restart \
              running clients, and watch without the cursor"
-        } else if count_answers(|answer| matches!(answer, Answer::Refused(Refusal::DiskFull))) > 0 {
+        } else if count_answers(|answer| matches!(answer, NodeOutcome::Refused(Refusal::DiskFull))) > 0 {
             "free space with `jesper rm --purge`, or ask the operators of the nodes that `jesper status` names to add disk space"
         } else if count_answers(|answer| {
-            matches!(answer, Answer::Backlogged | Answer::Refused(Refusal::Overloaded { .. }))
+            matches!(answer, NodeOutcome::Backlogged | NodeOutcome::Refused(Refusal::Overloaded { .. }))
         }) > 0
         {
             "retry later, with fewer concurrent requests"
@@ -191,7 +191,7 @@ impl Answers {
     }
 }
 
-impl Answer {
+impl NodeOutcome {
     fn lacks_required_head(&self) -> bool {
         match self {
             Self::Refused(Refusal::Unavailable(reason)) => reason.contains("no certificate for sequence"),
@@ -231,13 +231,13 @@ impl From<VerifyError> for Error {
     }
 }
 
-impl<T: Into<Violation>> From<T> for Answer {
+impl<T: Into<Violation>> From<T> for NodeOutcome {
     fn from(violation: T) -> Self {
         Self::Invalid(violation.into())
     }
 }
 
-impl fmt::Display for Answers {
+impl fmt::Display for NodeOutcomes {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         if self.0.is_empty() {
             return formatter.write_str("the membership lists no node to ask");

@@ -15,7 +15,7 @@ mod snapshots;
 mod verified;
 
 pub use authors::AuthorNames;
-pub use error::{Answer, Answers, Error, Result, Violation};
+pub use error::{Error, NodeOutcome, NodeOutcomes, Result, Violation};
 pub use maintenance::*;
 pub use objects::*;
 pub use proof_file::*;

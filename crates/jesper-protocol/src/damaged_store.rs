@@ -145,7 +145,8 @@ fn log_erasure_error(result: std::io::Result<()>) {
 
 /// Checks the directory's shards from `index` on for one of which the quarantine of `member` may hold a needed copy.
 fn scan_shards(context: &Context, gossip: &Gossip, member: Member, index: u64) -> RepairScanMessage {
-    let shards = Vec::from_iter(context.directory.list_all_shards(index as usize).take(SHARDS_PER_SCAN_STEP));
+    let shards =
+        Vec::from_iter(context.shard_registry.list_all_shards(index as usize).take(SHARDS_PER_SCAN_STEP));
     if !gossip.has_whole_directory()
         || !context.has_run_with_lease()
         || shards.iter().any(|shard| may_need_quarantine(context, shard, member))
@@ -160,7 +161,8 @@ fn scan_shards(context: &Context, gossip: &Gossip, member: Member, index: u64) -
 /// No descriptor names a learner, so a shard that has lost most replicas counts even if it never named `member`.
 fn may_need_quarantine(context: &Context, shard: &Shard, member: Member) -> bool {
     let has_named_node = || {
-        let parent = shard.descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent));
+        let parent =
+            shard.descriptor.origin.and_then(|origin| context.shard_registry.get_shard(&origin.parent));
         parent
             .as_deref()
             .into_iter()
@@ -170,7 +172,7 @@ fn may_need_quarantine(context: &Context, shard: &Shard, member: Member) -> bool
     let is_removed = |replica: &Member| {
         is_permanently_removed(context, replica) || replica.node == member.node && *replica != member
     };
-    match context.directory.get_succession(&shard.id) {
+    match context.shard_registry.get_succession(&shard.id) {
         // An incarnation is the time of the damage. An acceptance changes nothing: the operator may still want the writes.
         Some(succession) => {
             succession.may_lose_writes(shard.creation.as_deref())

@@ -52,12 +52,13 @@ impl Context {
     /// Returns whether shard `id` or an ancestor has diverged. A possible loss covers the diverging heads before it.
     pub fn is_divergent(&self, id: ShardId) -> bool {
         let shards = &self.divergences.shards;
-        if shards.is_empty() || self.directory.list_lineage_ids(id).all(|id| !shards.contains_key(&id)) {
+        if shards.is_empty() || self.shard_registry.list_lineage_ids(id).all(|id| !shards.contains_key(&id)) {
             return false;
         }
-        let loss_id = list_possible_losses(&self.directory.get_lineage(&id)).last().map(PossibleLoss::get_id);
+        let loss_id =
+            list_possible_losses(&self.shard_registry.get_lineage(&id)).last().map(PossibleLoss::get_id);
         let mut is_covered = false;
-        self.directory.list_lineage_ids(id).any(|id| {
+        self.shard_registry.list_lineage_ids(id).any(|id| {
             is_covered |= Some(id) == loss_id;
             shards.get(&id).is_some_and(|other_seal| other_seal.is_some() || !is_covered)
         })
@@ -99,7 +100,7 @@ impl Context {
         for other in Vec::from_iter(self.divergences.shards.values().flatten().cloned()) {
             let successors = other.seal.successors.iter();
             let shards = successors
-                .flat_map(|successor| self.directory.list_shards(&successor.owner, &successor.range));
+                .flat_map(|successor| self.shard_registry.list_shards(&successor.owner, &successor.range));
             self.send_to_members(&Vec::from_iter(shards.map(|shard| shard.descriptor.clone())), &other);
             // Neither of two seals with equal precedence continues, so the other side must stop too.
             if let Some((known, parent)) = self.find_sealed_shard(&other.parent())
@@ -111,7 +112,7 @@ impl Context {
     }
 
     fn find_sealed_shard(&self, id: &ShardId) -> Option<(Arc<Succession>, Arc<Shard>)> {
-        self.directory.get_succession(id).zip(self.directory.get_shard(id))
+        self.shard_registry.get_succession(id).zip(self.shard_registry.get_shard(id))
     }
 
     fn send_to_members(&mut self, descriptors: &[Descriptor], succession: &Arc<Succession>) {

@@ -3,7 +3,7 @@
 //! An incomplete answer ends with the lineage's last succession. Its parent is unknown to the receiver, which therefore
 //! asks again, and now knows the range whose shards it must name.
 
-use jesper_types::{Descriptor, Directory, ShardId};
+use jesper_types::{Descriptor, ShardId, ShardRegistry};
 
 use crate::message::{LineageRequest, PeerMessage};
 
@@ -16,13 +16,13 @@ impl LineageRequest {
     }
 
     /// The ids are less than a page apart, so the answer also reaches a second seal of a known shard.
-    pub(crate) fn from_descriptor(directory: &Directory, descriptor: &Descriptor) -> Self {
+    pub(crate) fn from_descriptor(directory: &ShardRegistry, descriptor: &Descriptor) -> Self {
         let newest_id = directory.find_shard_id(&descriptor.owner, &descriptor.range.start);
         let ids = newest_id.into_iter().flat_map(|id| directory.list_lineage_ids(id));
         Self { shard: descriptor.compute_id(), known_ids: ids.step_by(PAGE_LENGTH / 2).collect() }
     }
 
-    pub(crate) fn build_answers(&self, directory: &Directory) -> Vec<PeerMessage> {
+    pub(crate) fn build_answers(&self, directory: &ShardRegistry) -> Vec<PeerMessage> {
         let known_ids = foldhash::HashSet::from_iter(&self.known_ids);
         let ids = directory.list_lineage_ids(self.shard).take_while(|id| !known_ids.contains(id));
         let missing_ids = Vec::from_iter(ids);
@@ -43,7 +43,7 @@ mod tests {
     use crate::shard::test_values::TestLineage;
 
     /// Follows the answers as a node does. Returns the number of successions received.
-    fn copy_lineage(source: &TestLineage, receiver: &mut Directory) -> usize {
+    fn copy_lineage(source: &TestLineage, receiver: &mut ShardRegistry) -> usize {
         let (mut next_request, mut succession_count) = (Some(LineageRequest::from_id(source.shard.id)), 0);
         while let Some(request) = next_request.take() {
             for answer in request.build_answers(&source.directory) {

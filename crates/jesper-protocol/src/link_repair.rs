@@ -69,12 +69,12 @@ impl LinkRepair {
     pub fn handle_message(&mut self, context: &mut Context, id: ShardId, from: NodeId, message: LinkMessage) {
         match message {
             LinkMessage::Request { key, hash, with_values } => {
-                if context.transfer_budget.can_start_transfer(&from.lab)
+                if context.budgets.transfer.can_start_transfer(&from.lab)
                     && let Some(links) =
                         self.continue_search(context, from.lab, (id, key), &hash, with_values)
-                    && !context.withheld_values.contains_records((id, from.lab), &links)
+                    && !context.peers.withheld_values.contains_records((id, from.lab), &links)
                 {
-                    context.transfer_budget.record_page(from.lab, get_encoded_length(&links) as usize, 0);
+                    context.budgets.transfer.record_page(from.lab, get_encoded_length(&links) as usize, 0);
                     context.send_message(from, PeerMessage::Link(id, LinkMessage::Links(links)));
                 }
             }

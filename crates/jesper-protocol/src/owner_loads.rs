@@ -82,7 +82,7 @@ impl Context {
     /// `loads` holds each owner's disk bytes plus its weighted memory bytes.
     pub fn set_owner_loads(&mut self, loads: BTreeMap<LabId, u64>) {
         let spare_bytes = self.get_spare_load();
-        let mut previous = std::mem::take(&mut self.owner_loads.excesses);
+        let mut previous = std::mem::take(&mut self.budgets.owner_loads.excesses);
         for (&owner, &load) in loads.iter().filter(|(_, load)| **load > spare_bytes) {
             let limit = self.compute_load_limit(&owner);
             if load > limit {
@@ -90,17 +90,17 @@ impl Context {
                 let reserve_start =
                     *excess.reserve_start.insert(excess.reserve_start.unwrap_or(load).min(load));
                 excess.is_reserve_used = load - reserve_start > limit / RESERVE_DIVISOR;
-                self.owner_loads.excesses.insert(owner, excess);
+                self.budgets.owner_loads.excesses.insert(owner, excess);
             }
         }
-        self.owner_loads.projected_loads = loads;
+        self.budgets.owner_loads.projected_loads = loads;
     }
 
     /// Returns whether a split that adds `added_load` keeps `owner` within its limit, and if so counts it.
     /// Splits can double a load many times between two measurements.
     pub fn admit_split(&mut self, owner: LabId, added_load: u64) -> bool {
         let limit = self.compute_load_limit(&owner);
-        let load = self.owner_loads.projected_loads.entry(owner).or_default();
+        let load = self.budgets.owner_loads.projected_loads.entry(owner).or_default();
         let new_load = load.saturating_add(added_load);
         if new_load <= limit {
             *load = new_load;

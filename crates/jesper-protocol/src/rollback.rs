@@ -72,7 +72,7 @@ impl RollbackDetector {
         from: NodeId,
         remembered: Option<&Signed<LogPosition>>,
     ) -> Option<u64> {
-        context.compared_peers.insert(from);
+        context.peers.compared_nodes.insert(from);
         let position = remembered.filter(|position| position.member.node == context.me.node)?;
         let is_proof = (position.member > context.me
             || position.member == context.me && self.own.is_rollback_of(position))

@@ -95,13 +95,13 @@ impl WorkShares {
 
 impl Context {
     pub fn get_total_work_us(&self) -> u64 {
-        self.ledger.get_total_work_us() + self.work_shares.protocol_total_us
+        self.ledger.get_total_work_us() + self.budgets.work_shares.protocol_total_us
     }
 
     /// Charges all further work to `account`. Returns the previous account, which the caller restores.
     pub fn switch_account(&mut self, account: Option<Account>) -> Option<Account> {
         let total_us = self.get_total_work_us();
-        let shares = &mut self.work_shares;
+        let shares = &mut self.budgets.work_shares;
         let work_us = total_us - std::mem::replace(&mut shares.start_total_us, total_us);
         if let Some(previous) = shares.current.filter(|_| work_us > 0) {
             *shares.spent_us.entry(previous).or_default() += work_us;
@@ -116,7 +116,7 @@ impl Context {
 
     /// Returns whether `account` may start another step in this flush. The last one may exceed the share.
     pub fn has_work_share(&self, account: Account) -> bool {
-        let shares = &self.work_shares;
+        let shares = &self.budgets.work_shares;
         let running_us = if shares.current == Some(account) {
             self.get_total_work_us() - shares.start_total_us
         } else {
@@ -159,13 +159,13 @@ mod tests {
             context.switch_account(Some(sender));
             context.ledger.append_to_archive(&vec![0; byte_count]);
             context.switch_account(None);
-            (0..10).for_each(|_| context.work_shares.finish_flush(&context.ledger));
+            (0..10).for_each(|_| context.budgets.work_shares.finish_flush(&context.ledger));
         }
         assert_eq!([sender, other].map(|account| context.has_work_share(account)), [false, true]);
 
         let batch = context.ledger.take_write_batch().unwrap();
         context.ledger.finish_write_batch(batch.execute()).unwrap();
-        context.work_shares.finish_flush(&context.ledger);
+        context.budgets.work_shares.finish_flush(&context.ledger);
         assert!(context.has_work_share(sender));
     }
 }

@@ -16,7 +16,7 @@ pub const MAX_GROUP_COUNT: u64 = 1 << 16;
 /// A shard's replica group: an owner's shards with one `id` have the same placement and preferred writer.
 /// `depth` is 0, except after a split of format version 1, which gave each shard an `id` of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Slot {
+pub struct ReplicaGroupId {
     pub id: u64,
     pub depth: u32,
 }
@@ -34,13 +34,13 @@ pub struct Origin {
 pub struct Descriptor {
     pub owner: LabId,
     pub range: KeyRange,
-    pub slot: Slot,
+    pub slot: ReplicaGroupId,
     pub replicas: [Member; REPLICA_COUNT],
     /// `None` for a lab's first shard.
     pub origin: Option<Origin>,
 }
 
-impl Slot {
+impl ReplicaGroupId {
     pub fn from_group(id: u64) -> Self {
         Self { id, depth: 0 }
     }
@@ -50,11 +50,11 @@ impl Slot {
     }
 
     /// Returns the slots of both halves of a split of format version 1.
-    pub fn split(self) -> [Slot; 2] {
+    pub fn split(self) -> [ReplicaGroupId; 2] {
         let hash = hash_object("jesper.slot", &self);
         let mut ids = [self.id, u64::from_le_bytes(std::array::from_fn(|index| hash[index]))];
         ids.rotate_left(self.depth as usize % 2);
-        ids.map(|id| Slot { id, depth: self.depth + 1 })
+        ids.map(|id| ReplicaGroupId { id, depth: self.depth + 1 })
     }
 }
 

@@ -6,7 +6,7 @@ use jesper_types::wire::Refusal;
 use jesper_types::{AccessError, DataKey, GenerationId, Salt, create_salt, get_salt_generation};
 
 use super::{Client, ObjectError, ObjectResult, Visibility};
-use crate::{Answer, Environment, Error, WriteOptions};
+use crate::{Environment, Error, NodeOutcome, WriteOptions};
 
 const KEY_RING_RETRY_INTERVAL_US: u64 = 100_000;
 
@@ -102,7 +102,7 @@ fn list_denials(error: &ObjectError) -> Vec<&String> {
         // An attempt at a node that has just been retired can still be open.
         ObjectError::Record(Error::OutcomeUnknown(answers)) => {
             Vec::from_iter(answers.0.iter().filter_map(|(_, answer)| match answer {
-                Answer::Refused(Refusal::PermissionDenied(reason)) => Some(reason),
+                NodeOutcome::Refused(Refusal::PermissionDenied(reason)) => Some(reason),
                 _ => None,
             }))
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Directory, Evidence, Key, KeyRange, Membership, MembershipError, PossibleLoss, Query, Shard, ShardId,
+    Evidence, Key, KeyRange, Membership, MembershipError, PossibleLoss, Query, Shard, ShardId, ShardRegistry,
     Succession, Verifier, VerifyError, WRITER_INDEX, list_possible_losses,
 };
 
@@ -15,7 +15,7 @@ pub struct ProofVerifier {
     membership: Membership,
     verifier: Verifier,
     /// Verified shards at which a lineage can start, besides the labs' first shards.
-    shared_directory: Directory,
+    shared_directory: ShardRegistry,
 }
 
 /// Pages of one owner that tile `covered`.
@@ -33,7 +33,7 @@ impl ProofVerifier {
         Self {
             verifier: Verifier::new(membership.pool_id()),
             membership,
-            shared_directory: Directory::default(),
+            shared_directory: ShardRegistry::default(),
         }
     }
 
@@ -189,14 +189,14 @@ impl ProofVerifier {
         lineage: &[Arc<Succession>],
         id: ShardId,
     ) -> Result<(Arc<Shard>, Vec<PossibleLoss>), VerifyError> {
-        let find_shard = |directory: &Directory| {
+        let find_shard = |directory: &ShardRegistry| {
             let shard = directory.get_shard(&id).ok_or(VerifyError::UnknownShard(id))?;
             Ok((shard, list_possible_losses(&directory.get_lineage(&id))))
         };
         if lineage.is_empty() && self.shared_directory.has_shard(&id) {
             return find_shard(&self.shared_directory);
         }
-        let mut directory = Directory::new(&self.membership);
+        let mut directory = ShardRegistry::new(&self.membership);
         if let Some(first) = lineage.first() {
             for succession in self.shared_directory.get_lineage(&first.parent()) {
                 directory.add_trusted_succession(&succession);

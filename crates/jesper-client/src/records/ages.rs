@@ -13,7 +13,7 @@ use super::{
     Environment, RecordClient,
     exchange::{Event, Exchange},
 };
-use crate::{Answer, Result, Violation};
+use crate::{NodeOutcome, Result, Violation};
 
 /// After four answers, the other members get this much time, because they can attest a higher counter.
 const STRAGGLER_TIMEOUT_US: u64 = 500_000;
@@ -161,7 +161,7 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
             }
         }
         if counters.len() < QUORUM_SIZE {
-            failures.extend(exchange.calls.iter().map(|call| (call.node, Answer::NoReply)));
+            failures.extend(exchange.calls.iter().map(|call| (call.node, NodeOutcome::NoReply)));
             return Err(exchange.name_answers(failures).into_error());
         }
         let member_count = if is_enforced(Rule::AgeQuorum) { QUORUM_SIZE } else { 1 };

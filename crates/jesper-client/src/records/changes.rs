@@ -8,10 +8,10 @@ use jesper_types::{
 };
 
 use super::{Consistency, Environment, ProvedPage, ReadOptions, RecordClient, read::Read};
-use crate::{Answer, Result, Verified, Violation, range_marks::RangeMarks};
+use crate::{NodeOutcome, Result, Verified, Violation, range_marks::RangeMarks};
 
 /// This many replicas include an honest one.
-const CREDIBLE_REPLICA_COUNT: usize = 2;
+const MIN_AGREEING_REPLICA_COUNT: usize = 2;
 /// Bounds a change feed's read rate per shard, whatever replicas answer.
 const MIN_WAIT_US: u64 = 50_000;
 /// A change feed reads this often while two replicas do not hold its requests.
@@ -81,7 +81,7 @@ impl<E: Environment> RecordClient<E> {
             Box::pin(async move { (replica.node, self.call_until(replica.node, request, deadline).await) })
         }));
         let (mut answers, mut mismatch_count) = (Vec::new(), 0);
-        while mismatch_count < CREDIBLE_REPLICA_COUNT {
+        while mismatch_count < MIN_AGREEING_REPLICA_COUNT {
             if calls.is_empty() {
                 return Err(crate::Error::Unavailable(self.name_answers(answers)));
             }
@@ -92,7 +92,7 @@ impl<E: Environment> RecordClient<E> {
                     return Ok(true);
                 }
                 Ok(Response::LogPath(path)) if path.is_empty() && later_sequence > 1 => {
-                    Answer::Refused(Refusal::CatchingUp)
+                    NodeOutcome::Refused(Refusal::CatchingUp)
                 }
                 Ok(_) => {
                     mismatch_count += 1;
@@ -115,11 +115,11 @@ impl<E: Environment> RecordClient<E> {
         };
         let mut calls = Vec::from(shard.descriptor.replicas.map(call_replica));
         let (mut change_count, mut failure_count) = (0, 0);
-        while change_count.max(failure_count) < CREDIBLE_REPLICA_COUNT {
+        while change_count.max(failure_count) < MIN_AGREEING_REPLICA_COUNT {
             let result;
             (result, _, calls) = select_all(calls).await;
             match result {
-                Ok(_) | Err(Answer::Refused(Refusal::Moved(_))) => change_count += 1,
+                Ok(_) | Err(NodeOutcome::Refused(Refusal::Moved(_))) => change_count += 1,
                 Err(_) => failure_count += 1,
             }
         }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{Environment, RecordClient};
-use crate::{Answers, Error, Result};
+use crate::{Error, NodeOutcomes, Result};
 
 /// The breaker opens once failures span this time.
 const MIN_OUTAGE_US: u64 = 500_000;
@@ -42,7 +42,7 @@ pub(super) struct Outage {
 struct OutageState {
     confirmed_at: Timestamp,
     next_probe_at: Timestamp,
-    answers: Answers,
+    answers: NodeOutcomes,
 }
 
 impl CircuitBreaker {
@@ -62,7 +62,7 @@ impl CircuitBreaker {
         self.find_lasting_outage().is_some()
     }
 
-    pub fn record_failure(&self, now: Timestamp, answers: Answers) -> OutageGuard {
+    pub fn record_failure(&self, now: Timestamp, answers: NodeOutcomes) -> OutageGuard {
         let mut current = self.0.lock();
         let Some(outage) = current.upgrade() else {
             let state = Mutex::new(OutageState { confirmed_at: now, next_probe_at: now, answers });

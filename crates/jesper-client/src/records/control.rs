@@ -16,7 +16,7 @@ use jesper_types::{
 };
 
 use super::{Consistency, Environment, ReadOptions, RecordClient};
-use crate::{Answer, Answers, Error, Result, Verified, Violation};
+use crate::{Error, NodeOutcome, NodeOutcomes, Result, Verified, Violation};
 
 /// Pool-wide questions go to one node in each of this many labs.
 pub(super) const SAMPLED_LAB_COUNT: usize = 6;
@@ -47,7 +47,7 @@ impl<E: Environment> RecordClient<E> {
     pub async fn call_service(&self, node: NodeId, name: &str, payload: impl Into<Bytes>) -> Result<Bytes> {
         let request = Request::Service { name: name.into(), payload: payload.into() };
         let result = self.call_until(node, request, self.compute_deadline()).await;
-        if matches!(result, Ok(_) | Err(Answer::Refused(_))) {
+        if matches!(result, Ok(_) | Err(NodeOutcome::Refused(_))) {
             self.view().get_health(node).service_liveness.record_reply(self.environment().get_time());
         }
         match result.map_err(|answer| self.create_error(vec![(node, answer)]))? {
@@ -241,9 +241,14 @@ impl<E: Environment> RecordClient<E> {
         nodes
     }
 
-    pub(super) fn name_answers(&self, answers: impl IntoIterator<Item = (NodeId, Answer)>) -> Answers {
+    pub(super) fn name_answers(
+        &self,
+        answers: impl IntoIterator<Item = (NodeId, NodeOutcome)>,
+    ) -> NodeOutcomes {
         let membership = self.get_membership();
-        Answers(answers.into_iter().map(|(node, answer)| (membership.get_node_name(&node), answer)).collect())
+        NodeOutcomes(
+            answers.into_iter().map(|(node, answer)| (membership.get_node_name(&node), answer)).collect(),
+        )
     }
 
     pub(super) async fn call_until(
@@ -251,12 +256,12 @@ impl<E: Environment> RecordClient<E> {
         node: NodeId,
         request: Request,
         deadline: Timestamp,
-    ) -> Result<Response, Answer> {
+    ) -> Result<Response, NodeOutcome> {
         let reply = self.environment().send_request(&self.get_membership(), node, request);
         match select(reply, self.environment().sleep_until(deadline)).await {
-            Either::Left((Ok(Response::Refused(refusal)), _)) => Err(Answer::Refused(refusal)),
-            Either::Left((result, _)) => result.map_err(Answer::Unreachable),
-            Either::Right(_) => Err(Answer::NoReply),
+            Either::Left((Ok(Response::Refused(refusal)), _)) => Err(NodeOutcome::Refused(refusal)),
+            Either::Left((result, _)) => result.map_err(NodeOutcome::Unreachable),
+            Either::Right(_) => Err(NodeOutcome::NoReply),
         }
     }
 
@@ -316,18 +321,18 @@ impl<E: Environment> RecordClient<E> {
             let Err(answer) = self.call_until(node, request.clone(), attempt_deadline).await else {
                 return Ok(());
             };
-            if let Answer::Refused(Refusal::Moved(successions)) = &answer {
+            if let NodeOutcome::Refused(Refusal::Moved(successions)) = &answer {
                 // An invalid succession leaves the shard unsealed, and the caller then returns the refusal.
                 let _ = self.view().add_successions(successions);
             }
             target = match &answer {
-                Answer::Refused(Refusal::NotWriter { hint: Some(hint) }) => Some(*hint),
-                Answer::Refused(Refusal::Forked(evidence))
+                NodeOutcome::Refused(Refusal::NotWriter { hint: Some(hint) }) => Some(*hint),
+                NodeOutcome::Refused(Refusal::Forked(evidence))
                     if is_repair && evidence.verify(&self.get_membership(), self.verifier()).is_ok() =>
                 {
                     return Err(Error::Forked(evidence.clone()));
                 }
-                Answer::Refused(refusal)
+                NodeOutcome::Refused(refusal)
                     if matches!(refusal, Refusal::Moved(_))
                         || Error::from_final_refusal(refusal).is_some() =>
                 {
@@ -343,9 +348,9 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// Blames the caller if every node did.
-    pub(super) fn create_error(&self, answers: Vec<(NodeId, Answer)>) -> Error {
+    pub(super) fn create_error(&self, answers: Vec<(NodeId, NodeOutcome)>) -> Error {
         let final_errors = answers.iter().map(|(_, answer)| match answer {
-            Answer::Refused(refusal) => Error::from_final_refusal(refusal),
+            NodeOutcome::Refused(refusal) => Error::from_final_refusal(refusal),
             _ => None,
         });
         final_errors.reduce(Option::and).flatten().unwrap_or_else(|| self.name_answers(answers).into_error())

@@ -18,7 +18,7 @@ use jesper_types::{
 
 use super::membership::{CONFIRMING_LAB_COUNT, MembershipResponses};
 use super::{Environment, LinkError, RecordClient, view::Route};
-use crate::{Answer, Answers, Violation};
+use crate::{NodeOutcome, NodeOutcomes, Violation};
 
 /// One process asks for a shard's routes and the membership at most once per interval. It doubles in an outage.
 const MIN_DISCOVERY_INTERVAL_US: u64 = 200_000;
@@ -73,7 +73,7 @@ pub(super) struct Call<P> {
 
 pub(super) enum Event<P> {
     /// A refusal is an `Err`. The evidence in `Refusal::Forked` is verified and concerns this shard.
-    Reply(Call<P>, Result<Response, Answer>),
+    Reply(Call<P>, Result<Response, NodeOutcome>),
     /// The wake time passed, or the membership changed.
     Wake,
     /// The shard has verified successors or is abandoned, so the operation must be routed again.
@@ -185,21 +185,21 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     }
 
     /// Asks for routes and membership updates if they can explain `answer`.
-    pub fn investigate_answer(&mut self, node: NodeId, answer: &Answer) {
-        self.may_be_abandoned |= matches!(answer, Answer::Refused(Refusal::UnknownShard));
+    pub fn refresh_routing_after_failure(&mut self, node: NodeId, answer: &NodeOutcome) {
+        self.may_be_abandoned |= matches!(answer, NodeOutcome::Refused(Refusal::UnknownShard));
         match answer {
-            Answer::Invalid(violation) if violation.needs_membership_refresh() => {
+            NodeOutcome::Invalid(violation) if violation.needs_membership_refresh() => {
                 self.request_membership(node);
                 self.start_discovery();
             }
-            Answer::Refused(Refusal::NotWriter { hint: Some(hint) })
+            NodeOutcome::Refused(Refusal::NotWriter { hint: Some(hint) })
                 if !self.membership.is_known_node(hint) =>
             {
                 self.request_membership(node);
             }
             // Members that a partition cuts off do not know that the shard has moved or has another writer.
-            Answer::Unreachable(_)
-            | Answer::Refused(
+            NodeOutcome::Unreachable(_)
+            | NodeOutcome::Refused(
                 Refusal::UnknownShard
                 | Refusal::Unavailable(_)
                 | Refusal::OutcomeUnknown(_)
@@ -232,10 +232,10 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
 
     /// Returns a time for the next attempt after `failure_count` failures, with jitter.
     /// An overload refusal is charged to the retry budget.
-    pub fn compute_retry_time(&self, failure_count: u32, answer: &Answer) -> Timestamp {
+    pub fn compute_retry_time(&self, failure_count: u32, answer: &NodeOutcome) -> Timestamp {
         let backoff = (MIN_BACKOFF_US << failure_count.min(16)).min(MAX_BACKOFF_US) / 2;
         let hint = match answer {
-            Answer::Refused(Refusal::Overloaded { retry_after_ms }) => {
+            NodeOutcome::Refused(Refusal::Overloaded { retry_after_ms }) => {
                 let delay =
                     if self.client.shared.retry_budget.try_spend() { 0 } else { UNBUDGETED_RETRY_DELAY_US };
                 u64::from(*retry_after_ms) * 1000 + delay
@@ -245,7 +245,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         self.now + backoff.max(hint) + self.client.environment().generate_random() % backoff
     }
 
-    pub fn name_answers(&self, answers: impl IntoIterator<Item = (NodeId, Answer)>) -> Answers {
+    pub fn name_answers(&self, answers: impl IntoIterator<Item = (NodeId, NodeOutcome)>) -> NodeOutcomes {
         self.client.name_answers(answers)
     }
 
@@ -299,17 +299,17 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         &mut self,
         node: NodeId,
         result: Result<Response, LinkError>,
-    ) -> Result<Response, Answer> {
+    ) -> Result<Response, NodeOutcome> {
         let answer = match result {
             Ok(Response::Refused(refusal)) => match self.verify_refusal(&refusal) {
-                Ok(()) => Answer::Refused(refusal),
-                Err(violation) => Answer::Invalid(violation),
+                Ok(()) => NodeOutcome::Refused(refusal),
+                Err(violation) => NodeOutcome::Invalid(violation),
             },
             Ok(response) => return Ok(response),
-            Err(error) => Answer::Unreachable(error),
+            Err(error) => NodeOutcome::Unreachable(error),
         };
         self.membership = self.client.get_membership();
-        self.investigate_answer(node, &answer);
+        self.refresh_routing_after_failure(node, &answer);
         Err(answer)
     }
 

@@ -10,7 +10,7 @@ use super::{
     exchange::{Event, Exchange},
     view::Route,
 };
-use crate::{Answer, Error, Result};
+use crate::{Error, NodeOutcome, Result};
 
 /// How long an operation waits for the replicas to answer a report, also past its own deadline.
 const REPORT_TIMEOUT_US: u64 = 1_000_000;
@@ -33,7 +33,7 @@ impl<E: Environment> RecordClient<E> {
         while exchange.calls.len() > (REPLICA_COUNT - QUORUM_SIZE) * requests.len() {
             let candidates = match exchange.wait_for_event(deadline).await {
                 Event::Reply(_, Ok(Response::Evidence(candidates))) => candidates,
-                Event::Reply(_, Err(Answer::Refused(Refusal::Forked(candidate)))) => vec![candidate],
+                Event::Reply(_, Err(NodeOutcome::Refused(Refusal::Forked(candidate)))) => vec![candidate],
                 Event::Deadline | Event::Sealed => break,
                 _ => continue,
             };

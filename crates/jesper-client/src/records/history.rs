@@ -4,7 +4,7 @@ use bytes::Bytes;
 use jesper_types::{Counter, Hash, Key, LabId, Query, RecordHeader, Timestamp, wire::Content};
 
 use super::{Consistency, Environment, ProvedPage, ReadOptions, RecordClient, page::verify_link, read::Read};
-use crate::{Answer, Error, Result, Verified};
+use crate::{Error, NodeOutcome, Result, Verified};
 
 impl<E: Environment> RecordClient<E> {
     /// Reads the headers of all links of `key` from the latest down to `min_version`, newest first.
@@ -144,5 +144,5 @@ impl Chain<'_> {
 
 fn reports_missing_value(error: &Error) -> bool {
     let (Error::Unavailable(answers) | Error::Verification(answers)) = error else { return false };
-    answers.0.iter().any(|(_, answer)| matches!(answer, Answer::MissingValue))
+    answers.0.iter().any(|(_, answer)| matches!(answer, NodeOutcome::MissingValue))
 }

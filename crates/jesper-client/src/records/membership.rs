@@ -16,7 +16,7 @@ use jesper_types::{
 
 use super::control::{SAMPLED_LAB_COUNT, STRAGGLER_TIMEOUT_US};
 use super::{Environment, ProvedPage, RecordClient, view::Route};
-use crate::{Answer, Result, Violation};
+use crate::{NodeOutcome, Result, Violation};
 
 /// The number of labs that confirm a root key while more responses can arrive.
 pub(super) const CONFIRMING_LAB_COUNT: usize = 3;
@@ -151,7 +151,7 @@ impl<E: Environment> RecordClient<E> {
         &self,
         mut known: Arc<Membership>,
         apply_updates: impl Fn(&Membership, &[MembershipUpdate]) -> Arc<Membership>,
-    ) -> Result<(Arc<Membership>, MembershipResponses, Vec<(NodeId, Answer)>)> {
+    ) -> Result<(Arc<Membership>, MembershipResponses, Vec<(NodeId, NodeOutcome)>)> {
         loop {
             let (responses, answers) = self.collect_responses(&known).await?;
             let (updates, _) = responses.list_confirmed_updates(&known, MIN_CONFIRMING_LAB_COUNT);
@@ -170,12 +170,15 @@ impl<E: Environment> RecordClient<E> {
         node: NodeId,
         request: &Request,
         deadline: Timestamp,
-    ) -> Result<Response, Answer> {
+    ) -> Result<Response, NodeOutcome> {
         loop {
             let result = self.call_until(node, request.clone(), deadline).await;
             let retry_time = self.environment().get_time() + OVERLOAD_RETRY_INTERVAL_US;
             if retry_time >= deadline
-                || !matches!(result, Err(Answer::Refused(Refusal::Overloaded { .. } | Refusal::CatchingUp)))
+                || !matches!(
+                    result,
+                    Err(NodeOutcome::Refused(Refusal::Overloaded { .. } | Refusal::CatchingUp))
+                )
             {
                 return result;
             }
@@ -236,7 +239,7 @@ impl<E: Environment> RecordClient<E> {
     async fn collect_responses(
         &self,
         known: &Membership,
-    ) -> Result<(MembershipResponses, Vec<(NodeId, Answer)>)> {
+    ) -> Result<(MembershipResponses, Vec<(NodeId, NodeOutcome)>)> {
         let (request, deadline) = (Request::Membership(known.compute_digest()), self.compute_deadline());
         let request = &request;
         let call_node = |node: NodeId| {
@@ -251,7 +254,9 @@ impl<E: Environment> RecordClient<E> {
         let mut missing_call_count = hedged_call_count;
         loop {
             let has_answered = |node: &NodeId| {
-                answers.get(&node.lab).is_some_and(|(_, answer)| !matches!(answer, Answer::Unreachable(_)))
+                answers
+                    .get(&node.lab)
+                    .is_some_and(|(_, answer)| !matches!(answer, NodeOutcome::Unreachable(_)))
             };
             let nodes = unasked_nodes.by_ref().filter(|node| !has_answered(node));
             calls.extend(nodes.take(missing_call_count).map(call_node));
@@ -284,7 +289,7 @@ impl<E: Environment> RecordClient<E> {
             };
             missing_call_count = 0;
             responses.insert(node.lab, updates);
-            answers.insert(node.lab, (node, Answer::Voted));
+            answers.insert(node.lab, (node, NodeOutcome::Voted));
             let (_, is_confirmed) = responses.list_confirmed_updates(known, CONFIRMING_LAB_COUNT);
             let has_quorum = responses.0.len() >= QUORUM_SIZE;
             if is_confirmed && has_quorum {

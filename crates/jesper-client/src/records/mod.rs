@@ -43,7 +43,8 @@ use std::{
 };
 
 use jesper_types::{
-    ClientConfig, Directory, Key, LabId, Membership, NodeId, Shard, ShardId, Succession, Timestamp, Verifier,
+    ClientConfig, Key, LabId, Membership, NodeId, Shard, ShardId, ShardRegistry, Succession, Timestamp,
+    Verifier,
 };
 
 pub(crate) use ages::AgeVerifier;
@@ -125,7 +126,7 @@ impl<E: Environment> RecordClient<E> {
 
     /// Returns a client that has forgotten all lineages, and keeps new ones in a temporary file in `path`.
     pub fn with_spill_directory(self, path: &Path) -> Self {
-        self.view().replace_directory(Directory::with_spill_file(&self.get_membership(), path));
+        self.view().replace_directory(ShardRegistry::with_spill_file(&self.get_membership(), path));
         self
     }
 

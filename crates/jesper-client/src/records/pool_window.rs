@@ -12,7 +12,7 @@ use super::{
     Environment, RecordClient,
     window::{MAX_LIMIT, Permit, Window},
 };
-use crate::{Answer, Answers, Error, Result};
+use crate::{Error, NodeOutcome, NodeOutcomes, Result};
 
 /// The limit falls while the mean delay is above this, and rises while it is below.
 const TARGET_DELAY_US: u64 = 150_000;
@@ -56,7 +56,8 @@ impl<E: Environment> RecordClient<E> {
             false
         };
         let permit = pool_window.window.acquire_permit(self.environment(), deadline, adjust_limit).await;
-        permit.map_err(|_| Error::Unavailable(Answers(vec![("the pool".into(), Answer::Backlogged)])))
+        permit
+            .map_err(|_| Error::Unavailable(NodeOutcomes(vec![("the pool".into(), NodeOutcome::Backlogged)])))
     }
 }
 

@@ -17,7 +17,7 @@ use super::{
     read::Read,
     view::Route,
 };
-use crate::{Answer, Error, Result, Violation};
+use crate::{Error, NodeOutcome, Result, Violation};
 
 /// While the replicas and the last known writer form no quorum, further nodes of the owner are asked at this interval.
 const OWNER_VOTE_DELAY_US: u64 = 500_000;
@@ -203,7 +203,7 @@ impl RecordClient {
         let result = self.collect_votes(key, |shard, range| Request::Freshness { shard, range }).await;
         if let Err(Error::Unavailable(answers) | Error::Verification(answers)) = &result {
             for (_, answer) in &answers.0 {
-                if let Answer::Refused(Refusal::Forked(evidence)) = answer {
+                if let NodeOutcome::Refused(Refusal::Forked(evidence)) = answer {
                     return Err(Error::Forked(evidence.clone()));
                 }
             }
@@ -225,13 +225,13 @@ async fn wait_for_quorum<E: Environment>(
     }
     send_times.extend(route.last_writer.lock().map(|(node, _)| (node, now)));
     // Each node's last answer, with its number of failures.
-    let mut answers = BTreeMap::<NodeId, (Answer, u32)>::new();
+    let mut answers = BTreeMap::<NodeId, (NodeOutcome, u32)>::new();
     // `None` stands for the owner, whose nodes share one vote.
     let mut voter_indexes = BTreeSet::new();
     while voter_indexes.len() < QUORUM_SIZE {
         send_times.retain(|&node, &mut time| {
             if time <= exchange.now {
-                let failure_count = answers.entry(node).or_insert((Answer::NoReply, 0)).1;
+                let failure_count = answers.entry(node).or_insert((NodeOutcome::NoReply, 0)).1;
                 exchange.send_request(node, request.clone(), failure_count);
             }
             time > exchange.now
@@ -254,13 +254,13 @@ async fn wait_for_quorum<E: Environment>(
             Ok(Response::Freshness(vote))
                 if index.is_some_and(|index| descriptor.replicas[index].incarnation != vote.incarnation) =>
             {
-                Answer::Refused(Refusal::Unavailable("the node has replaced its disk".into()))
+                NodeOutcome::Refused(Refusal::Unavailable("the node has replaced its disk".into()))
             }
-            Ok(Response::Freshness(_)) => Answer::Voted,
+            Ok(Response::Freshness(_)) => NodeOutcome::Voted,
             Ok(_) => Violation::UnexpectedResponse.into(),
             Err(answer) => answer,
         };
-        if matches!(answer, Answer::Voted) {
+        if matches!(answer, NodeOutcome::Voted) {
             voter_indexes.insert(index);
         } else {
             send_times.insert(call.node, exchange.compute_retry_time(call.purpose, &answer));

@@ -15,7 +15,7 @@ pub use self::reservation::ReservationOutcome;
 use super::control::STRAGGLER_TIMEOUT_US;
 use super::membership::{MIN_CONFIRMING_LAB_COUNT, MembershipResponses, is_truncated};
 use super::{Environment, RecordClient};
-use crate::{Answer, Result, Violation};
+use crate::{NodeOutcome, Result, Violation};
 
 /// Bounds what a stolen node and a replaced root key can add to the next key ring.
 const MAX_UNCONFIRMED_GENERATIONS: usize = 64;
@@ -23,7 +23,7 @@ const MAX_UNCONFIRMED_GENERATIONS: usize = 64;
 const MAX_DENIAL_RETRIES: usize = 24;
 const DENIAL_RETRY_INTERVAL_US: u64 = 50_000;
 
-type NodeResult = (NodeId, Result<Response, Answer>);
+type NodeResult = (NodeId, Result<Response, NodeOutcome>);
 
 /// Reaches the directory nodes of all labs, and all nodes of one lab, which enforce its revocations.
 #[derive(Clone)]
@@ -81,7 +81,11 @@ impl Publisher {
 
     /// Asks all nodes. Once a quorum of labs has responded, it waits only briefly for the others, unless
     /// `awaits_own_nodes` is set and they belong to the lab. `known` supplies the state of the other labs.
-    pub async fn survey_lab(&self, known: &Membership, awaits_own_nodes: bool) -> Result<LabSurvey> {
+    pub async fn query_lab_membership(
+        &self,
+        known: &Membership,
+        awaits_own_nodes: bool,
+    ) -> Result<LabSurvey> {
         let (client, mut membership) = (&self.clients[0], known.without_lab_changes(&[self.lab]));
         let request = Request::Membership(membership.compute_lab_digest(&self.lab));
         let (mut responses, mut answers) = (BTreeMap::new(), Vec::new());
@@ -89,7 +93,7 @@ impl Publisher {
             match result {
                 Ok(Response::Membership(updates)) if !is_truncated(&updates) => {
                     responses.insert(node, updates);
-                    answers.push((node, Answer::Voted));
+                    answers.push((node, NodeOutcome::Voted));
                 }
                 result => answers.push((node, result.err().unwrap_or(Violation::UnexpectedResponse.into()))),
             }
@@ -131,7 +135,7 @@ impl Publisher {
         join_all(self.list_nodes().into_iter().map(|node| self.call_node(node, request))).await
     }
 
-    /// Calls all nodes. Once a quorum of labs has responded, it waits as [`Self::survey_lab`] describes.
+    /// Calls all nodes. Once a quorum of labs has responded, it waits as [`Self::query_lab_membership`] describes.
     async fn call_quorum(&self, request: &Request, awaits_own_nodes: bool) -> Vec<NodeResult> {
         let (client, mut pending_nodes) = (&self.clients[0], self.list_nodes());
         let mut calls =
@@ -145,7 +149,7 @@ impl Publisher {
             let has_responded = match &result {
                 Ok(Response::Membership(updates)) => !is_truncated(updates),
                 // A node refuses a lock for an update that it already holds.
-                Err(Answer::Refused(Refusal::Invalid(_))) => {
+                Err(NodeOutcome::Refused(Refusal::Invalid(_))) => {
                     matches!(request, Request::LockMembership { .. })
                 }
                 // The remaining nodes can still grant the reservation.
@@ -181,7 +185,7 @@ impl Publisher {
         clients: &[RecordClient],
         node: NodeId,
         request: &Request,
-    ) -> Result<Response, Answer> {
+    ) -> Result<Response, NodeOutcome> {
         let (first_client, older_clients) = clients.split_first().expect("a publisher has a client");
         let (deadline, mut retry_count) = (first_client.compute_deadline(), 0);
         loop {
@@ -191,7 +195,7 @@ impl Publisher {
             }
             for client in older_clients {
                 let result = client.call_until_admitted(node, request, deadline).await;
-                if !is_denied(&result) && !matches!(result, Err(Answer::Unreachable(_))) {
+                if !is_denied(&result) && !matches!(result, Err(NodeOutcome::Unreachable(_))) {
                     return result;
                 }
             }
@@ -252,8 +256,8 @@ impl LabSurvey {
     }
 }
 
-fn is_denied(result: &Result<Response, Answer>) -> bool {
-    matches!(result, Err(Answer::Refused(Refusal::PermissionDenied(_))))
+fn is_denied(result: &Result<Response, NodeOutcome>) -> bool {
+    matches!(result, Err(NodeOutcome::Refused(Refusal::PermissionDenied(_))))
 }
 
 fn list_rings(updates: &[MembershipUpdate], lab: LabId) -> impl Iterator<Item = &Arc<Signed<KeyRing>>> {

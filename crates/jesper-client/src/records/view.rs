@@ -8,7 +8,7 @@ use std::sync::{
 
 use foldhash::HashMap;
 use jesper_types::{
-    Directory, LabId, Membership, MembershipUpdate, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId,
+    LabId, Membership, MembershipUpdate, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId, ShardRegistry,
     Succession, Timestamp, Verifier, VerifyError,
     fault_injection::{Rule, is_enforced},
     find_unaccepted_loss,
@@ -44,7 +44,7 @@ struct Topology {
     membership: RwLock<Arc<Membership>>,
     /// Serializes changes of `membership`, so that readers never wait for verification.
     membership_update_lock: Mutex<()>,
-    directory: RwLock<Directory>,
+    directory: RwLock<ShardRegistry>,
 }
 
 /// A shard with what this process has learned about it.
@@ -80,7 +80,7 @@ struct Routes {
 impl PoolView {
     pub fn new(membership: Membership, verifier: Arc<Verifier>) -> Self {
         let topology = Topology {
-            directory: RwLock::new(Directory::new(&membership)),
+            directory: RwLock::new(ShardRegistry::new(&membership)),
             membership: RwLock::new(Arc::new(membership)),
             membership_update_lock: Mutex::new(()),
         };
@@ -110,11 +110,11 @@ impl PoolView {
         true
     }
 
-    pub fn replace_directory(&self, directory: Directory) {
+    pub fn replace_directory(&self, directory: ShardRegistry) {
         *self.topology.directory.write() = directory;
     }
 
-    pub fn read_directory<T>(&self, read: impl FnOnce(&Directory) -> T) -> T {
+    pub fn read_directory<T>(&self, read: impl FnOnce(&ShardRegistry) -> T) -> T {
         read(&self.topology.directory.read())
     }
 
@@ -191,7 +191,7 @@ impl Route {
 }
 
 impl Routes {
-    fn create_route(&mut self, shard: Arc<Shard>, directory: &Directory) -> Arc<Route> {
+    fn create_route(&mut self, shard: Arc<Shard>, directory: &ShardRegistry) -> Arc<Route> {
         let lineage_ids: Vec<_> = directory.list_lineage_ids(shard.id).collect();
         let ancestor_route = lineage_ids.iter().find_map(|id| self.by_shard.get(id));
         let route = Route {

@@ -16,7 +16,7 @@ use super::{
     view::Route,
     watermark::Watermark,
 };
-use crate::{Answer, Answers, Error, Result, Verified, Violation};
+use crate::{Error, NodeOutcome, NodeOutcomes, Result, Verified, Violation};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WriteOptions {
@@ -166,7 +166,7 @@ impl<E: Environment> RecordClient<E> {
         let saved = outcome.and_then(require_receipts);
         saved
             .map(Verified::new)
-            .map_err(|answer| Error::OutcomeUnknown(Answers(vec![("this client".into(), answer)])))
+            .map_err(|answer| Error::OutcomeUnknown(NodeOutcomes(vec![("this client".into(), answer)])))
     }
 
     /// Verifies that `saved` certifies `request`, and returns the head of its commit.
@@ -198,7 +198,7 @@ impl<E: Environment> RecordClient<E> {
         has_open_attempt: bool,
         searched_counter: &mut Option<RecordCounter>,
         deadline: Timestamp,
-    ) -> Result<Result<SavedWrite, Answer>> {
+    ) -> Result<Result<SavedWrite, NodeOutcome>> {
         // A commit's timestamp is at least that of its request ids, so older links cannot be this write.
         let mut page = self
             .read_history_since(self.lab(), &request.key, request.request_id.created_at, deadline)
@@ -237,14 +237,14 @@ impl<E: Environment> RecordClient<E> {
         if never_applies || (!has_open_attempt && !request.condition.is_met(current)) {
             return Err(Error::Conflict { version });
         }
-        Ok(Err(Answer::UnconfirmedConflict))
+        Ok(Err(NodeOutcome::UnconfirmedConflict))
     }
 }
 
 /// Fewer than three replicas can certify a forced seal. The successor's first commit saves the write.
-pub(super) fn require_receipts(saved: SavedWrite) -> Result<SavedWrite, Answer> {
+pub(super) fn require_receipts(saved: SavedWrite) -> Result<SavedWrite, NodeOutcome> {
     if saved.list_receipt_replicas().len() < get_required_receipt_count() - 1 {
-        return Err(Answer::Refused(Refusal::OutcomeUnknown(
+        return Err(NodeOutcome::Refused(Refusal::OutcomeUnknown(
             "fewer than three replicas have receipted it".into(),
         )));
     }

@@ -7,15 +7,15 @@ use crate::{driver::*, fake_pool::FakePool};
 const SPLIT_COUNT: usize = MAX_ROUTE_SUCCESSIONS + 100;
 
 /// Splits before each of `indexes`, and returns the directory of a node that knows all splits.
-fn split_shards(pool: &mut FakePool, indexes: impl Iterator<Item = usize>) -> Directory {
+fn split_shards(pool: &mut FakePool, indexes: impl Iterator<Item = usize>) -> ShardRegistry {
     indexes.for_each(|index| pool.split(&format!("k{index:05}")));
-    let mut directory = Directory::new(&pool.keys.membership);
+    let mut directory = ShardRegistry::new(&pool.keys.membership);
     let successions = pool.shards.iter().filter_map(|shard| shard.succession.as_ref());
     successions.for_each(|succession| directory.add_trusted_succession(succession));
     directory
 }
 
-fn answer_routes(directory: &Directory, request: &Request) -> Vec<std::sync::Arc<Succession>> {
+fn answer_routes(directory: &ShardRegistry, request: &Request) -> Vec<std::sync::Arc<Succession>> {
     let Request::Routes { shard, range } = request else { panic!("unexpected request {request:?}") };
     directory.list_descendants(shard, range, MAX_ROUTE_SUCCESSIONS)
 }

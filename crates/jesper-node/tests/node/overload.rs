@@ -1,7 +1,7 @@
 //! A running node refuses a burst past its lab's share with a retry hint, and answers every request.
 
 use futures::future::join_all;
-use jesper_client::{Answer, Error};
+use jesper_client::{Error, NodeOutcome};
 use jesper_types::wire::Refusal;
 
 use crate::harness::{TestPool, create_key};
@@ -20,7 +20,10 @@ async fn a_burst_is_refused_in_part_while_another_lab_is_served() {
     assert!((1..20_000).contains(&errors.len()), "{} requests were refused", errors.len());
     for error in errors {
         let Error::Unavailable(answers) = error else { panic!("{error}") };
-        assert!(matches!(answers.0[..], [(_, Answer::Refused(Refusal::Overloaded { retry_after_ms: 1.. }))]));
+        assert!(matches!(
+            answers.0[..],
+            [(_, NodeOutcome::Refused(Refusal::Overloaded { retry_after_ms: 1.. }))]
+        ));
     }
     bursting.get_node_status(node).await.unwrap();
 }

@@ -115,8 +115,11 @@ impl Challenge {
 impl Auditor {
     pub fn handle_tick(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
         let now = context.now;
-        context.failed_audits.retain(|_, suspicion| now.abs_diff(suspicion.since) < FAILED_AUDIT_LIFETIME);
-        context.withheld_values.remove_expired(now);
+        context
+            .peers
+            .failed_audits
+            .retain(|_, suspicion| now.abs_diff(suspicion.since) < FAILED_AUDIT_LIFETIME);
+        context.peers.withheld_values.remove_expired(now);
         if let Some((local, peer, header)) = self.spot_checks.handle_tick(context, shards) {
             record_failure(context, local, peer, &header);
         }
@@ -124,10 +127,10 @@ impl Auditor {
             for (shard, header) in context.ledger.take_corrupt_values() {
                 self.schedule_repair(context, shard, get_address(&header));
             }
-            context.liveness.full_replicas.retain(|(shard, _)| shards.contains_key(shard));
+            context.peers.liveness.full_replicas.retain(|(shard, _)| shards.contains_key(shard));
             self.retry_challenges(context, shards);
             let unanswered = self.challenges.iter().filter(|(_, challenge)| challenge.attempt_count > 1);
-            context.unanswered_audits = unanswered.map(|(key, _)| *key).collect();
+            context.peers.unanswered_audits = unanswered.map(|(key, _)| *key).collect();
             self.repairs.retain(|(shard, address)| {
                 shards.contains_key(shard) && matches!(read_value(context, shard, address), Some((_, None)))
             });
@@ -210,7 +213,10 @@ impl Auditor {
             }
             AuditMessage::RequestValue(address) => {
                 if let Some((stored, Some(value))) = read_value(context, &shard, &address)
-                    && !context.withheld_values.contains_any((shard, from.lab), [stored.header.value_hash])
+                    && !context
+                        .peers
+                        .withheld_values
+                        .contains_any((shard, from.lab), [stored.header.value_hash])
                 {
                     context
                         .send_message(from, PeerMessage::Audit(shard, AuditMessage::Value(address, value)));
@@ -297,7 +303,7 @@ impl Auditor {
             if challenge.is_overdue(context) {
                 // A full replica never receipted these records. It is replaced like an unreachable one, and can return.
                 if challenge.is_beyond_full_disk {
-                    context.liveness.full_replicas.insert((local.shard.id, peer));
+                    context.peers.liveness.full_replicas.insert((local.shard.id, peer));
                 } else if challenge.may_lack_removal(context, local) {
                     // A full auditor may never catch up.
                     if !local.lacks_space(context) {
@@ -336,6 +342,7 @@ impl Auditor {
             results.push(match is_within_limits.then(|| read_value(context, shard, &address)).flatten() {
                 Some((stored, _))
                     if context
+                        .peers
                         .withheld_values
                         .contains_any((*shard, auditor_lab), [stored.header.value_hash]) =>
                 {
@@ -410,7 +417,7 @@ impl Auditor {
                 if let Some(sample) = challenge.secret_sample.take() {
                     self.spot_checks.add_sample(local, from, sample);
                 }
-                context.liveness.full_replicas.remove(&key);
+                context.peers.liveness.full_replicas.remove(&key);
             }
             None => return,
         }
@@ -438,6 +445,7 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
     let suspicion = Suspicion { node, shard, reason: SuspicionReason::FailedAudit, since: context.now };
     // Asking again for each failed recheck would never end.
     if context
+        .peers
         .failed_audits
         .get(&node)
         .is_none_or(|known| context.has_elapsed(known.since, MIN_RECHECK_INTERVAL))
@@ -447,7 +455,7 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
             ?shard,
             "a replica failed a storage audit"
         );
-        context.failed_audits.insert(node, suspicion);
+        context.peers.failed_audits.insert(node, suspicion);
         request_recheck(context, local, local.list_peers(context), node, header);
     }
 }
@@ -478,8 +486,8 @@ fn find_current_shard<'a>(
     id: &ShardId,
     key: &Key,
 ) -> Option<&'a LocalShard> {
-    let owner = context.directory.get_shard(id)?.descriptor.owner;
-    shards.get(&context.directory.find_shard(&owner, key.as_bytes())?.id)
+    let owner = context.shard_registry.get_shard(id)?.descriptor.owner;
+    shards.get(&context.shard_registry.find_shard(&owner, key.as_bytes())?.id)
 }
 
 fn build_statement(node: NodeId, nonce: u64, header: &RecordHeader, value_hash: Hash) -> AuditStatement {

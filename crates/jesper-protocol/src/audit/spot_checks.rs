@@ -149,7 +149,12 @@ impl SpotChecks {
                 // A lab's own node is never a source for it, and must keep serving its readers.
                 if lab != context.me.node.lab
                     && local.descriptor().replicas.iter().any(|replica| replica.node.lab == lab)
-                    && context.withheld_values.add_request(context.now, (shard, lab), from, value_hashes)
+                    && context.peers.withheld_values.add_request(
+                        context.now,
+                        (shard, lab),
+                        from,
+                        value_hashes,
+                    )
                 {
                     send_message(context, shard, from, SpotCheckMessage::ConfirmWithholding);
                 }
@@ -180,13 +185,13 @@ impl SpotChecks {
                     );
                     let state = self.get_state(local, from);
                     state.score = state.score.saturating_sub(1);
-                    context.withheld_values.end_request((shard, from.lab), &context.me.node);
+                    context.peers.withheld_values.end_request((shard, from.lab), &context.me.node);
                     for node in local.list_peers(context).into_iter().filter(|node| *node != from) {
                         send_message(context, shard, node, SpotCheckMessage::Release(from.lab));
                     }
                 }
             }
-            SpotCheckMessage::Release(lab) => context.withheld_values.end_request((shard, lab), &from),
+            SpotCheckMessage::Release(lab) => context.peers.withheld_values.end_request((shard, lab), &from),
         }
     }
 
@@ -209,7 +214,12 @@ impl SpotChecks {
             let message = SpotCheckMessage::Withhold { lab: peer.lab, value_hashes: value_hashes.clone() };
             send_message(context, shard, node, message);
         }
-        context.withheld_values.add_request(context.now, (shard, peer.lab), context.me.node, value_hashes);
+        context.peers.withheld_values.add_request(
+            context.now,
+            (shard, peer.lab),
+            context.me.node,
+            value_hashes,
+        );
         self.running =
             Some(Check { shard, peer, sample, started_at: context.now, unconfirmed: Some(others) });
     }
@@ -240,7 +250,7 @@ fn find_replica<'a>(
     shards: &'a BTreeMap<ShardId, LocalShard>,
     (owner, key, lab): &(LabId, Vec<u8>, LabId),
 ) -> Option<(&'a LocalShard, NodeId)> {
-    let local = shards.get(&context.directory.find_shard_id(owner, key)?)?;
+    let local = shards.get(&context.shard_registry.find_shard_id(owner, key)?)?;
     Some((local, local.descriptor().replicas.iter().find(|replica| replica.node.lab == *lab)?.node))
 }
 

@@ -4,7 +4,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use jesper_types::{KeyRange, MAX_GROUP_COUNT, NodeId, REPLICA_COUNT, ShardId, Slot};
+use jesper_types::{KeyRange, MAX_GROUP_COUNT, NodeId, REPLICA_COUNT, ReplicaGroupId, ShardId};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::Shards;
@@ -72,14 +72,17 @@ pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_co
         }
     }
     for (id, group) in changes {
-        shards.get_mut(&id).expect("the shard was just listed").request_group_change(Slot::from_group(group));
+        shards
+            .get_mut(&id)
+            .expect("the shard was just listed")
+            .request_group_change(ReplicaGroupId::from_group(group));
     }
     !idle_writers.is_empty()
 }
 
 fn list_groups(context: &Context) -> BTreeMap<u64, Group> {
     let mut groups = BTreeMap::new();
-    let shards = context.directory.list_shards(&context.me.node.lab, &KeyRange::full());
+    let shards = context.shard_registry.list_shards(&context.me.node.lab, &KeyRange::full());
     for descriptor in
         shards.iter().map(|shard| &shard.descriptor).filter(|descriptor| descriptor.slot.is_group())
     {
@@ -143,7 +146,7 @@ fn create_group(context: &mut Context, groups: &mut BTreeMap<u64, Group>, writer
         .filter(|id| {
             !groups.contains_key(id) && membership.rank_lab_nodes(&writer.lab, *id).first() == Some(&writer)
         })
-        .map(|id| (id, membership.place_replicas(&writer.lab, Slot::from_group(id), &|_| false)))
+        .map(|id| (id, membership.place_replicas(&writer.lab, ReplicaGroupId::from_group(id), &|_| false)))
         .take(CANDIDATE_ID_COUNT)
         .min_by_key(|(_, replicas)| count_shared(replicas))?;
     groups.insert(id, Group { writer: Some(writer), replicas, shard_count: 0 });

@@ -71,7 +71,9 @@ impl Balancer {
             let owner_count = context
                 .membership
                 .list_labs()
-                .filter(|lab| gossip.get_usage(&lab.id) > 0 || context.directory.count_shards(&lab.id) > 1)
+                .filter(|lab| {
+                    gossip.get_usage(&lab.id) > 0 || context.shard_registry.count_shards(&lab.id) > 1
+                })
                 .count();
             self.has_min_group_count = !groups::assign_groups(context, shards, owner_count);
         }
@@ -132,13 +134,13 @@ impl Balancer {
     /// the previous tick.
     fn poll_route_change(&mut self, context: &Context) -> bool {
         let lab = &context.me.node.lab;
-        let route_hash = context.directory.get_route_hash(lab);
+        let route_hash = context.shard_registry.get_route_hash(lab);
         if std::mem::replace(&mut self.route_hash, route_hash) != route_hash {
             self.routes_changed_at = context.now;
         }
         self.routes_changed_at != context.now
             && !context.has_elapsed(self.routes_changed_at, SECOND)
-            && context.directory.count_shards(lab) > context.membership.list_lab_nodes(lab).len()
+            && context.shard_registry.count_shards(lab) > context.membership.list_lab_nodes(lab).len()
     }
 
     fn select_offers(&mut self, context: &mut Context, shards: &Shards) {

@@ -184,7 +184,7 @@ impl Core {
 
     fn process_charged_message(&mut self, account: Option<Account>, from: NodeId, message: PeerMessage) {
         let previous = self.context.switch_account(account);
-        self.context.work_shares.add_work(match &message {
+        self.context.budgets.work_shares.add_work(match &message {
             PeerMessage::Lineage(items) | PeerMessage::Gossip(GossipMessage::Successions(items)) => {
                 estimate_verification_us(items)
             }
@@ -208,7 +208,7 @@ impl Core {
         while context.has_work_share(account)
             && let Some(updates) = publication.remaining_parts.pop_front()
         {
-            context.work_shares.add_work(estimate_verification_us(&updates));
+            context.budgets.work_shares.add_work(estimate_verification_us(&updates));
             let error = self.gossip.publish_membership(context, updates).err();
             publication.first_error = publication.first_error.or(error);
         }

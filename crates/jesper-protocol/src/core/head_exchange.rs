@@ -192,24 +192,25 @@ impl Core {
                 .any(|id| self.shards[id].has_head(&self.context, head))
             || self
                 .context
-                .directory
+                .shard_registry
                 .get_shard(&head.shard)
                 .is_some_and(|shard| self.gossip.find_fork(&shard.descriptor, head.counter.term).is_some())
     }
 
     fn verify_head(&self, head: &Signed<Head>) -> Result<(), VerifyError> {
         let context = &self.context;
-        let shard = context.directory.get_shard(&head.shard).ok_or(VerifyError::UnknownShard(head.shard))?;
+        let shard =
+            context.shard_registry.get_shard(&head.shard).ok_or(VerifyError::UnknownShard(head.shard))?;
         head.verify_signer(&shard.descriptor, &context.membership, &context.verifier)
     }
 
     /// Returns the other replicas of shard `id`, and those of one current shard that has inherited its log.
     fn list_head_recipients(&self, id: &ShardId) -> BTreeSet<NodeId> {
         let context = &self.context;
-        let Some(shard) = context.directory.get_shard(id) else { return BTreeSet::new() };
+        let Some(shard) = context.shard_registry.get_shard(id) else { return BTreeSet::new() };
         let current =
             self.list_related_ids(id).first().map(|id| self.shards[id].shard.clone()).or_else(|| {
-                context.directory.find_shard(&shard.descriptor.owner, &shard.descriptor.range.start)
+                context.shard_registry.find_shard(&shard.descriptor.owner, &shard.descriptor.range.start)
             });
         let replicas = current.into_iter().chain([shard]).flat_map(|shard| shard.descriptor.replicas);
         replicas
@@ -223,7 +224,7 @@ impl Core {
         if self.shards.contains_key(id) {
             return vec![*id];
         }
-        let Some(shard) = self.context.directory.get_shard(id) else { return Vec::new() };
+        let Some(shard) = self.context.shard_registry.get_shard(id) else { return Vec::new() };
         let Descriptor { owner, range, .. } = &shard.descriptor;
         let is_related = |local: &&LocalShard| {
             local.descriptor().owner == *owner && local.descriptor().range.overlaps(range)

@@ -82,7 +82,7 @@ impl Core {
     }
 
     /// Makes `shard` join another replica group, if this node is its writer.
-    pub fn request_group_change(&mut self, shard: &ShardId, group: Slot) {
+    pub fn request_group_change(&mut self, shard: &ShardId, group: ReplicaGroupId) {
         if let Some(local) = self.shards.get_mut(shard) {
             local.request_group_change(group);
         }
@@ -90,7 +90,7 @@ impl Core {
 
     pub(super) fn open_stored_shards(&mut self) {
         for id in self.context.ledger.list_shards() {
-            if let Some(shard) = self.context.directory.get_shard(&id) {
+            if let Some(shard) = self.context.shard_registry.get_shard(&id) {
                 self.open_shard(&shard);
             }
         }
@@ -126,7 +126,7 @@ impl Core {
             self.lifecycle.has_new_forced_seal |=
                 succession.is_forced() && succession.seal.successors[0].owner == self.context.me.node.lab;
             let get_shard =
-                |descriptor: &Descriptor| self.context.directory.get_shard(&descriptor.compute_id());
+                |descriptor: &Descriptor| self.context.shard_registry.get_shard(&descriptor.compute_id());
             let successors: Vec<_> = succession.seal.successors.iter().filter_map(get_shard).collect();
             if let Some(parent) = self.shards.remove(&succession.parent()) {
                 self.replace_parent(parent, &succession, &successors);
@@ -160,7 +160,7 @@ impl Core {
             LocalShard::delete_metadata(context, &id);
         }
         let previous =
-            self.lifecycle.reviewed.replace((context.membership.clone(), context.liveness.generation));
+            self.lifecycle.reviewed.replace((context.membership.clone(), context.peers.liveness.generation));
         let has_new_membership =
             previous.as_ref().is_none_or(|(membership, _)| !Arc::ptr_eq(membership, &context.membership));
         let mut shards = Vec::new();
@@ -169,14 +169,14 @@ impl Core {
                 context
                     .membership
                     .list_first_descriptors()
-                    .filter_map(|first| context.directory.get_shard(&first.compute_id())),
+                    .filter_map(|first| context.shard_registry.get_shard(&first.compute_id())),
             );
         }
         if has_new_membership
-            || previous.is_some_and(|(_, generation)| generation != context.liveness.generation)
+            || previous.is_some_and(|(_, generation)| generation != context.peers.liveness.generation)
         {
             self.active_at = context.now;
-            shards.extend(context.directory.list_shards(&context.me.node.lab, &KeyRange::full()));
+            shards.extend(context.shard_registry.list_shards(&context.me.node.lab, &KeyRange::full()));
         }
         shards.iter().for_each(|shard| self.assign_roles(shard));
         if self.context.poll_interval(&mut self.lifecycle.probed_at, BACKGROUND_PROBE_INTERVAL) {
@@ -186,14 +186,14 @@ impl Core {
 
     /// Returns the nodes of this node's lab that are not retired.
     pub(super) fn list_lab_nodes(&self) -> Vec<NodeId> {
-        let shard = self.context.directory.find_shard(&self.context.me.node.lab, &[]);
+        let shard = self.context.shard_registry.find_shard(&self.context.me.node.lab, &[]);
         shard.map_or_else(Vec::new, |shard| self.context.membership.list_writers(&shard.descriptor))
     }
 
     /// Opens `shard` if this node is one of its replicas or its preferred writer.
     fn assign_roles(&mut self, shard: &Arc<Shard>) {
         let me = self.context.me.node;
-        if self.context.directory.is_sealed(&shard.id) {
+        if self.context.shard_registry.is_sealed(&shard.id) {
             return;
         }
         let is_preferred = shard.descriptor.owner == me.lab

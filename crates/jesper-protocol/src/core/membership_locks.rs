@@ -48,7 +48,7 @@ impl Core {
                 locks.acquire_lock(LockScope::Lab(holder.lab), holder, context.now, is_preemptive)
             }
             LockAction::AcquireForUpdate(update) => {
-                context.work_shares.add_work(estimate_verification_us(std::slice::from_ref(&update)));
+                context.budgets.work_shares.add_work(estimate_verification_us(std::slice::from_ref(&update)));
                 let scope = find_lock_scope(&context.membership, &update, &context.verifier)?;
                 locks.acquire_lock(scope, holder, context.now, false)
             }

@@ -48,14 +48,14 @@ impl Core {
                 context.send_message(from, PeerMessage::Pong(self.balancer.get_load(context)))
             }
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
-            PeerMessage::DiskStalled => context.disk_stalls.record_notice(from, context.now),
+            PeerMessage::DiskStalled => context.peers.disk_stalls.record_notice(from, context.now),
             PeerMessage::Lease(message) => context.handle_lease_message(from, message),
             PeerMessage::RepairScan(message) => {
                 self.damaged_store.handle_message(context, &self.gossip, from, message)
             }
-            PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
+            PeerMessage::Leaving => context.peers.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(request) => {
-                for answer in request.build_answers(&context.directory) {
+                for answer in request.build_answers(&context.shard_registry) {
                     context.send_message(from, answer);
                 }
             }
@@ -66,7 +66,7 @@ impl Core {
                 Err(VerifyError::UnknownShard(_)) => {
                     let last = successions.last().and_then(|succession| succession.seal.successors.first());
                     if let Some(descriptor) = last {
-                        let request = LineageRequest::from_descriptor(&context.directory, descriptor);
+                        let request = LineageRequest::from_descriptor(&context.shard_registry, descriptor);
                         self.send_lineage_request(from, request);
                     }
                 }
@@ -106,22 +106,22 @@ impl Core {
 
     fn process_shard_message(&mut self, from: NodeId, id: ShardId, message: ShardMessage) {
         if matches!(message, ShardMessage::RequestWitness)
-            && !self.context.directory.is_sealed(&id)
-            && let Some(shard) = self.context.directory.get_shard(&id)
+            && !self.context.shard_registry.is_sealed(&id)
+            && let Some(shard) = self.context.shard_registry.get_shard(&id)
         {
             return LocalShard::send_witness(&mut self.context, from, &shard);
         }
         if matches!(message, ShardMessage::Learn)
-            && let Some(shard) = self.context.directory.get_shard(&id)
+            && let Some(shard) = self.context.shard_registry.get_shard(&id)
             && !self.lifecycle.invitations.admit_invitation(&mut self.context, from, &shard)
         {
             return;
         }
         if !self.shards.contains_key(&id) {
-            let Some(shard) = self.context.directory.get_shard(&id) else {
+            let Some(shard) = self.context.shard_registry.get_shard(&id) else {
                 return self.request_lineage(from, id);
             };
-            if self.context.directory.is_sealed(&id) {
+            if self.context.shard_registry.is_sealed(&id) {
                 return self.answer_for_sealed_shard(from, &shard, &message);
             }
             let (descriptor, me) = (&shard.descriptor, self.context.me.node);
@@ -168,7 +168,7 @@ impl Core {
         if let Some(head) = head {
             self.accept_head(from, head, HeadSource::Direct(from.lab));
         }
-        let successions = self.context.directory.list_descendants(
+        let successions = self.context.shard_registry.list_descendants(
             &shard.id,
             &shard.descriptor.range,
             MAX_ROUTE_SUCCESSIONS,

@@ -98,7 +98,7 @@ impl Core {
         let mut context = Context::new(node, key, membership, ledger, seed, now);
         context.wall_clock_offset = clocks.get_wall_clock_offset();
         if let Some(path) = spill_directory {
-            context.directory = Directory::with_spill_file(&context.membership, path);
+            context.shard_registry = ShardRegistry::with_spill_file(&context.membership, path);
             context.spill_directory = Some(path.into());
         }
         let gossip = Gossip::new(&mut context);
@@ -136,18 +136,18 @@ impl Core {
 
     /// Queues a message from an authenticated node for the next flush.
     pub fn handle_message(&mut self, now: Timestamp, from: NodeId, message: PeerMessage) {
-        self.context.liveness.record_contact(from, now);
+        self.context.peers.liveness.record_contact(from, now);
         self.inbox.push((from, message));
     }
 
     pub fn handle_link_down(&mut self, now: Timestamp, node: NodeId) {
-        self.context.liveness.record_failure(node, now);
-        self.context.peer_latencies.record_link_down(node);
+        self.context.peers.liveness.record_failure(node, now);
+        self.context.peers.latencies.record_link_down(node);
     }
 
     /// Processes all input, timers and finished writes. Call it before polling for output.
     pub fn flush(&mut self, now: Timestamp) {
-        (self.context.now, self.context.exported_item_count) = (now, 0);
+        (self.context.now, self.context.budgets.exported_item_count) = (now, 0);
         self.ages.set_monotonic_time(now);
         self.process_inbox();
         if !self.dirty.is_empty() {
@@ -180,26 +180,26 @@ impl Core {
             self.shard_deadline = self.shard_deadline.into_iter().chain(deadline).min();
             deadline.is_some()
         });
-        self.context.work_shares.finish_flush(&self.context.ledger);
+        self.context.budgets.work_shares.finish_flush(&self.context.ledger);
         if is_tick || self.has_background_work {
             self.has_background_work = self.context.ledger.run_background_step(now);
         }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        if let Output::Send(to, _) = self.context.outputs.front()?
-            && self.context.disk_stalls.poll_notice(*to)
+        if let Output::Send(to, _) = self.context.outbox.outputs.front()?
+            && self.context.peers.disk_stalls.poll_notice(*to)
         {
             return Some(Output::Send(*to, PeerMessage::DiskStalled));
         }
         // A log position precedes each report, so a recovering node learns of an old disk before it counts the reply.
         if let Output::Send(to, PeerMessage::Shard(_, ShardMessage::Probe(_) | ShardMessage::Report(_))) =
-            self.context.outputs.front()?
+            self.context.outbox.outputs.front()?
             && let Some(announcement) = self.rollback.poll_announcement(&self.context, *to)
         {
             return Some(Output::Send(*to, announcement));
         }
-        self.context.outputs.pop_front()
+        self.context.outbox.outputs.pop_front()
     }
 
     /// Returns the time at which [`Self::flush`] must run even without input.
@@ -240,8 +240,8 @@ impl Core {
         &self.context.membership
     }
 
-    pub fn directory(&self) -> &Directory {
-        &self.context.directory
+    pub fn directory(&self) -> &ShardRegistry {
+        &self.context.shard_registry
     }
 
     pub fn verifier(&self) -> &Arc<Verifier> {
@@ -254,12 +254,12 @@ impl Core {
 
     /// Sets the tiers that determine each lab's storage quota.
     pub fn set_tiers(&mut self, tiers: BTreeMap<LabId, usize>) {
-        self.context.set_tiers(tiers);
+        self.context.tiers.set_earned(&mut self.context.ledger, tiers);
     }
 
     /// Sets whether the tier of this node's lab is only a lower bound, so that a write above its quota may be retried.
     pub fn set_own_tier_unknown(&mut self, is_unknown: bool) {
-        self.context.is_own_tier_unknown = is_unknown;
+        self.context.tiers.is_own_tier_unknown = is_unknown;
     }
 
     /// Sets the wall clock. Every `now` parameter is a reading of the monotonic clock.
@@ -298,10 +298,10 @@ impl Core {
 
     pub fn get_status(&self) -> NodeStatus {
         let context = &self.context;
-        let mut suspicions = context.failed_audits.clone();
+        let mut suspicions = context.peers.failed_audits.clone();
         for (&shard, local) in &self.shards {
             for node in local.list_peers(context) {
-                if let Some(since) = context.liveness.get_down_since(&node) {
+                if let Some(since) = context.peers.liveness.get_down_since(&node) {
                     suspicions.entry(node).or_insert(Suspicion {
                         node,
                         shard,
@@ -321,22 +321,23 @@ impl Core {
         let mut peers = BTreeSet::from_iter(last_heads.map(|head| head.signer.node));
         peers.extend(self.shards.values().flat_map(|local| local.list_peers(context)));
         peers.remove(&context.me.node);
-        let unsynced_shards =
-            BTreeSet::from_iter(context.statements.iter().filter_map(|(_, statement)| match statement {
+        let unsynced_shards = BTreeSet::from_iter(context.outbox.statements.iter().filter_map(
+            |(_, statement)| match statement {
                 Statement::Receipt { shard, .. } => Some(*shard),
                 Statement::Promise(_) => None,
-            }));
+            },
+        ));
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             peers: peers.into_iter().collect(),
-            slow_nodes: context.peer_latencies.list_slow_nodes(),
-            receipt_latencies: context.peer_latencies.list_lab_histograms(&context.membership),
+            slow_nodes: context.peers.latencies.list_slow_nodes(),
+            receipt_latencies: context.peers.latencies.list_lab_histograms(&context.membership),
             member: context.me,
             wall_time: context.get_wall_time(),
             disk_bytes: context.ledger.disk_bytes(),
             is_disk_full: !context.ledger.has_space(1)
                 || self.shards.values().any(|local| local.is_blocked_by_disk(context)),
-            labs_past_limit: context.owner_loads.list_owners_past_limit(),
+            labs_past_limit: context.budgets.owner_loads.list_owners_past_limit(),
             quarantine: context.ledger.list_quarantined_data(),
             has_clone: self.has_clone,
             shards: self
@@ -347,7 +348,7 @@ impl Core {
             usage: self.gossip.list_usage(),
             evidence: self.list_evidence().map(|(evidence, time)| (evidence.compute_id(), time)).collect(),
             suspicions,
-            penalized_labs: context.penalized_labs.iter().copied().collect(),
+            penalized_labs: context.tiers.penalized_labs.iter().copied().collect(),
             counters: Counters {
                 checkpoints: statistics.checkpoint_count,
                 compactions: statistics.compaction_count,
@@ -363,28 +364,28 @@ impl Core {
             self.take_new_incarnation(0);
         }
         let context = &mut self.context;
-        for node in context.liveness.handle_tick(context.now) {
+        for node in context.peers.liveness.handle_tick(context.now) {
             if !context.membership.is_retired(&node) {
                 context.send_message(node, PeerMessage::Ping);
             }
         }
         let ledger = &context.ledger;
-        context.disk_stalls.measure_sync(
+        context.peers.disk_stalls.measure_sync(
             TICK_INTERVAL,
             ledger.durable_position(),
             ledger.appended_position(),
         );
-        context.disk_stalls.remove_recovered_peers(&context.liveness);
+        context.peers.disk_stalls.remove_recovered_peers(&context.peers.liveness);
         context.renew_lease();
         let budget = context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL);
-        context.transfer_budget.handle_tick(budget);
-        context.penalized_labs = self.gossip.list_penalized_labs(context);
+        context.budgets.transfer.handle_tick(budget);
+        context.tiers.penalized_labs = self.gossip.list_penalized_labs(context);
         self.gossip.handle_tick(context);
         context.receipt_cache.remove_expired(context.now);
         self.rollback.handle_tick(context);
-        let awaited_position = context.statements.front().map(|(position, _)| *position);
-        context.peer_latencies.record_awaited_position(context.me.node, awaited_position, context.now);
-        context.peer_latencies.handle_tick(context.me.node, &context.membership, context.now);
+        let awaited_position = context.outbox.statements.front().map(|(position, _)| *position);
+        context.peers.latencies.record_awaited_position(context.me.node, awaited_position, context.now);
+        context.peers.latencies.handle_tick(context.me.node, &context.membership, context.now);
         self.change_waiters.handle_tick(context, &self.shards);
         self.ages.handle_tick(context, &self.shards);
         self.auditor.handle_tick(context, &self.shards);
@@ -398,7 +399,7 @@ impl Core {
         let is_idle = context.has_elapsed(self.active_at, IDLE_TIMEOUT);
         if is_idle && context.poll_interval(&mut self.memory_released_at, MEMORY_RELEASE_INTERVAL) {
             self.inbox.shrink_to_fit();
-            context.outputs.shrink_to_fit();
+            context.outbox.outputs.shrink_to_fit();
             context.verifier.clear_caches();
             context.ledger.shrink_write_buffers();
         }
@@ -441,7 +442,7 @@ impl Core {
         let durable_position = self.context.ledger.durable_position();
         let (mut receipts, mut digests) = (Vec::new(), Vec::new());
         while let Some((_, statement)) =
-            self.context.statements.pop_front_if(|(position, _)| *position <= durable_position)
+            self.context.outbox.statements.pop_front_if(|(position, _)| *position <= durable_position)
         {
             match statement {
                 Statement::Receipt { shard, counter, head_hash } => {

@@ -118,7 +118,7 @@ impl Core {
                 })
             }
             Request::Routes { shard, range } => Some(Response::Routes(
-                self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),
+                self.context.shard_registry.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),
             )),
             Request::Membership(digest) => {
                 Some(Response::Membership(self.gossip.list_missing_updates(&self.context, &digest)))
@@ -212,7 +212,7 @@ impl Core {
     /// A failover that follows needs no further timeout, and finds the connections to the replicas open.
     fn probe_members(&mut self, principal: &Principal, id: &ShardId, writer: NodeId) -> Result<(), Refusal> {
         let context = &mut self.context;
-        let descriptor = &context.directory.get_shard(id).ok_or(Refusal::UnknownShard)?.descriptor;
+        let descriptor = &context.shard_registry.get_shard(id).ok_or(Refusal::UnknownShard)?.descriptor;
         if [principal.lab(), context.me.node.lab] != [descriptor.owner; 2] {
             return Err(deny_permission("only the owner's lab can request probes of a shard's members"));
         }
@@ -233,7 +233,7 @@ impl Core {
         if let Some(local) = self.shards.get_mut(id) {
             return Ok((local, &mut self.context, &mut self.gossip));
         }
-        let successions = self.context.directory.list_descendants(id, range, MAX_REDIRECT_SUCCESSIONS);
+        let successions = self.context.shard_registry.list_descendants(id, range, MAX_REDIRECT_SUCCESSIONS);
         Err(if successions.is_empty() { Refusal::UnknownShard } else { Refusal::Moved(successions) })
     }
 
@@ -261,14 +261,14 @@ impl Core {
     ) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
         let open_shard = self.shards.get(id).map(|local| local.shard.clone());
         let shard =
-            open_shard.or_else(|| self.context.directory.get_shard(id)).ok_or(Refusal::UnknownShard)?;
+            open_shard.or_else(|| self.context.shard_registry.get_shard(id)).ok_or(Refusal::UnknownShard)?;
         if shard.descriptor.owner != principal.lab() {
             return Err(deny_permission("only the owner's lab can change a shard"));
         }
         if shard.descriptor.owner != self.context.me.node.lab {
             return Err(Refusal::NotWriter { hint: None });
         }
-        if !self.context.directory.is_sealed(id) {
+        if !self.context.shard_registry.is_sealed(id) {
             self.open_shard(&shard);
         } else if let Some(key) = key {
             return self.find_shard(id, &KeyRange::point(key.as_bytes()));

@@ -105,6 +105,6 @@ impl Gossip {
 
 pub(super) fn record_root_conflict(context: &mut Context, evidence: &Evidence) {
     if matches!(evidence, Evidence::RootConflict(_)) {
-        context.root_conflict_labs.insert(evidence.offender());
+        context.tiers.root_conflict_labs.insert(evidence.offender());
     }
 }

@@ -116,8 +116,11 @@ impl EvidenceSet {
         let ranked_ids = self.rank_items(evidence.offender());
         self.mark_excess(&ranked_ids);
         let removed_ids = self.list_redundant_ids(context, sizes, evidence.offender(), ranked_ids);
-        let shard_count = context.directory.count_shards(&evidence.offender());
-        context.work_shares.add_work(RANKING_US_PER_ENTRY * (shard_count + MAX_EVIDENCE_PER_OFFENDER) as u64);
+        let shard_count = context.shard_registry.count_shards(&evidence.offender());
+        context
+            .budgets
+            .work_shares
+            .add_work(RANKING_US_PER_ENTRY * (shard_count + MAX_EVIDENCE_PER_OFFENDER) as u64);
         let is_kept = !removed_ids.contains(&id);
         if is_kept {
             context.ledger.put_metadata(&[METADATA_PREFIX, &id].concat(), encode(&self.items[&id]));
@@ -175,7 +178,7 @@ impl EvidenceSet {
             (shard, counter.map(|counter| counter.term))
         };
         let mut uncovered = Vec::from_iter(
-            context.directory.list_shards(&offender, &KeyRange::full()).into_iter().map(add_term),
+            context.shard_registry.list_shards(&offender, &KeyRange::full()).into_iter().map(add_term),
         );
         ranked_ids.retain(|id| {
             let covered_count = self.items[id].0.as_fork().map_or(0, |fork| {

@@ -100,7 +100,7 @@ impl Gossip {
             let mut all_updates = membership.list_missing_updates(&MembershipDigest::default());
             all_updates.retain(|update| !matches!(update, MembershipUpdate::Incarnation(_)));
             context.ledger.put_metadata(METADATA_KEY, encode(&all_updates));
-            context.directory.add_first_shards(&membership);
+            context.shard_registry.add_first_shards(&membership);
         }
         if membership.generation() != context.membership.generation() {
             context.membership = Arc::new(membership);
@@ -143,7 +143,7 @@ impl Gossip {
             let _ =
                 Arc::make_mut(&mut context.membership).apply_confirmed_updates(&updates, &context.verifier);
         }
-        context.directory.add_first_shards(&context.membership);
+        context.shard_registry.add_first_shards(&context.membership);
         self.forwarded = ForwardedMembership::new(context);
         self.rebuild_overlay(context);
         if context.me.incarnation > 0 {

@@ -192,13 +192,13 @@ impl Gossip {
         self.repeat_excess_evidence(context);
         self.query_evidence_times(context);
         // All neighbours can be in this node's lab, and an idle shard sends no reports.
-        if context.peer_clocks.needs_samples(self.round)
+        if context.peers.clocks.needs_samples(self.round)
             && let Some(node) =
                 overlay::select_foreign_node(&context.membership, &context.me.node, self.round)
         {
             self.send_summary(context, node);
         }
-        context.peer_clocks.advance_round();
+        context.peers.clocks.advance_round();
         self.round += 1;
     }
 

@@ -27,9 +27,10 @@ impl Gossip {
 
     /// Asks `from` for the successions and sizes of `owner` that this node lacks, at a limited rate.
     pub(crate) fn request_routes(&mut self, context: &mut Context, from: NodeId, owner: LabId) {
-        if context.directory.count_shards(&owner) > 0 && self.admit_request(from, RequestKind::Routes(owner))
+        if context.shard_registry.count_shards(&owner) > 0
+            && self.admit_request(from, RequestKind::Routes(owner))
         {
-            let shards = context.directory.list_shard_ids(&owner);
+            let shards = context.shard_registry.list_shard_ids(&owner);
             let shards = shards.map(|id| (id, self.sizes.get_counter(&id))).collect();
             send_message(context, from, GossipMessage::DirectoryRequest(shards));
         }
@@ -86,7 +87,7 @@ impl Gossip {
         let (mut successions, mut sizes) = (Vec::new(), Vec::new());
         let needs_sizes = is_directory_node(&context.membership, &from);
         for (shard, counter) in shards {
-            successions.extend(context.directory.list_descendants(
+            successions.extend(context.shard_registry.list_descendants(
                 shard,
                 &KeyRange::full(),
                 MAX_ANSWER_ITEMS - successions.len(),
@@ -98,7 +99,8 @@ impl Gossip {
         send_batches(context, [from], &successions, GossipMessage::Successions);
         send_batches(context, [from], &sizes, GossipMessage::Sizes);
         // The lineage reveals it if `from` follows another seal of a shard than this node does.
-        if let Some((unknown, _)) = shards.iter().find(|(shard, _)| !context.directory.has_shard(shard)) {
+        if let Some((unknown, _)) = shards.iter().find(|(shard, _)| !context.shard_registry.has_shard(shard))
+        {
             context.send_message(from, PeerMessage::RequestLineage(LineageRequest::from_id(*unknown)));
         }
     }
@@ -108,7 +110,7 @@ impl Gossip {
         if self.shares_directory(context, peer) {
             return self.list_owner_checksums(context).fold(0, |total, (_, checksum)| total ^ checksum);
         }
-        if peer.lab == context.me.node.lab { context.directory.get_route_hash(&peer.lab) } else { 0 }
+        if peer.lab == context.me.node.lab { context.shard_registry.get_route_hash(&peer.lab) } else { 0 }
     }
 
     /// Starts the repair after a summary from `peer` showed a different directory checksum.
@@ -150,7 +152,7 @@ impl Gossip {
         }
         // The certificate of a copy that is not new has not been verified, unless it equals the stored one.
         let is_first_copy = !self.recent_successions.contains(&parent)
-            && context.directory.get_succession(&parent).as_ref() == Some(succession);
+            && context.shard_registry.get_succession(&parent).as_ref() == Some(succession);
         self.recent_successions.extend(is_first_copy.then_some(parent));
         is_first_copy
     }
@@ -160,7 +162,7 @@ impl Gossip {
     }
 
     fn get_owner_checksum(&self, context: &Context, owner: &LabId) -> u64 {
-        context.directory.get_route_hash(owner) ^ self.sizes.get_checksum(owner)
+        context.shard_registry.get_route_hash(owner) ^ self.sizes.get_checksum(owner)
     }
 
     fn list_owner_checksums(&self, context: &Context) -> impl Iterator<Item = (LabId, u64)> {

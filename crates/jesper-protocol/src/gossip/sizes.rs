@@ -53,11 +53,14 @@ impl SizeTable {
         if !self.is_newer_size(context, size) {
             return Ok(false);
         }
-        let shard = context.directory.get_shard(&size.shard).ok_or(VerifyError::UnknownShard(size.shard))?;
+        let shard =
+            context.shard_registry.get_shard(&size.shard).ok_or(VerifyError::UnknownShard(size.shard))?;
         let root = shard.verify_head(&size.head, &context.membership, &context.verifier)?;
         let byte_count = size.verify_byte_count(&root)?;
-        let replaced =
-            context.directory.list_lineage_ids(size.shard).find_map(|id| Some((id, self.remove_entry(&id)?)));
+        let replaced = context
+            .shard_registry
+            .list_lineage_ids(size.shard)
+            .find_map(|id| Some((id, self.remove_entry(&id)?)));
         let (owner, counter) = (shard.descriptor.owner, size.head.head.counter);
         let stored = Some(self.spill_file.store_value(size));
         self.add_entry(size.shard, SizeEntry { owner, counter, byte_count, size: stored });
@@ -77,7 +80,7 @@ impl SizeTable {
     /// Verifies the signatures of the newer `sizes` in one batch, so that [`Self::insert`] finds them cached.
     pub fn verify_signatures(&self, context: &Context, sizes: &[Arc<ShardSize>]) {
         let claims = sizes.iter().filter(|size| self.is_newer_size(context, size)).filter_map(|size| {
-            let shard = context.directory.get_shard(&size.shard)?;
+            let shard = context.shard_registry.get_shard(&size.shard)?;
             shard.list_head_claims(&size.head, &context.membership, &context.verifier)
         });
         context.verifier.verify_batch(claims.flatten().collect());
@@ -106,7 +109,7 @@ impl SizeTable {
     }
 
     fn is_newer_size(&self, context: &Context, size: &ShardSize) -> bool {
-        !context.directory.is_sealed(&size.shard)
+        !context.shard_registry.is_sealed(&size.shard)
             && self
                 .entries
                 .get(&size.shard)

@@ -52,7 +52,7 @@ impl Network {
             for (&from, (gossip, context)) in &mut self.nodes {
                 context.now += STEP;
                 gossip.handle_tick(context);
-                messages.extend(context.outputs.drain(..).map(|output| (from, output)));
+                messages.extend(context.outbox.outputs.drain(..).map(|output| (from, output)));
             }
             self.message_count += messages.len();
             for (from, output) in messages {
@@ -251,7 +251,7 @@ fn node_whose_neighbours_are_in_its_own_lab_keeps_clock_samples() {
         let rejects_id_despite_local_clock = |_: &Gossip, context: &Context| {
             let future = context.now + 3600 * SECOND;
             let id = RequestId { created_at: future, ..RequestId::default() };
-            context.peer_clocks.check_request_id(id, future, 0).is_err()
+            context.peers.clocks.check_request_id(id, future, 0).is_err()
         };
         assert_eq!(network.count_nodes(rejects_id_despite_local_clock), 45);
     }
@@ -290,7 +290,7 @@ fn successions_reach_exactly_the_owner_and_directory_nodes() {
     let first = network.create_split(&network.get_first_descriptor(), 1, 100);
     let second = network.create_split(&first.seal.successors[1], 2, 200);
     network.inject_message(GossipMessage::Successions(vec![first, second]));
-    let knows_all = |_: &Gossip, context: &Context| context.directory.count_shards(&owner) == 3;
+    let knows_all = |_: &Gossip, context: &Context| context.shard_registry.count_shards(&owner) == 3;
     network.run_for(2 * SECOND);
     assert_eq!(network.count_nodes(knows_all), 6 + 7 * DIRECTORY_NODE_COUNT - 2);
     network.isolated.clear();
@@ -309,7 +309,7 @@ fn directory_node_forwards_the_successions_of_one_tick_together() {
         .for_each(|split| network.inject_message(GossipMessage::Successions(vec![split])));
     let (gossip, context) = network.nodes.get_mut(&network.pool.labs[0].get_node(0)).unwrap();
     gossip.handle_tick(context);
-    let batch_lengths = context.outputs.iter().filter_map(|output| match output {
+    let batch_lengths = context.outbox.outputs.iter().filter_map(|output| match output {
         Output::Send(_, PeerMessage::Gossip(GossipMessage::Successions(batch))) => Some(batch.len()),
         _ => None,
     });
@@ -323,8 +323,8 @@ fn directory_with_a_spill_file_holds_no_succession_and_gives_the_same_answers() 
     let first = network.create_split(&network.get_first_descriptor(), 1, 100);
     let splits = [first.clone(), network.create_split(&first.seal.successors[1], 2, 200)];
     let expected = [&first.seal.successors[0], &splits[1].seal.successors[0]];
-    let spilling = Directory::with_spill_file(membership, &std::env::temp_dir());
-    for (mut directory, is_spilling) in [(spilling, true), (Directory::new(membership), false)] {
+    let spilling = ShardRegistry::with_spill_file(membership, &std::env::temp_dir());
+    for (mut directory, is_spilling) in [(spilling, true), (ShardRegistry::new(membership), false)] {
         splits.iter().for_each(|split| directory.add_trusted_succession(split));
         assert_eq!(Arc::strong_count(&splits[1]) == 1, is_spilling);
         let shards = directory.list_shards(&owner, &KeyRange { start: vec![50], end: Some(vec![200]) });

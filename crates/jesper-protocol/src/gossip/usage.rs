@@ -189,7 +189,7 @@ impl Gossip {
     }
 
     pub(super) fn run_usage_round(&mut self, context: &mut Context) {
-        self.reports.shards.retain(|shard, _| !context.directory.is_sealed(shard));
+        self.reports.shards.retain(|shard, _| !context.shard_registry.is_sealed(shard));
         self.refill.is_finished |= self.round > self.refill.last_round;
         self.reports.release_small_reports(self.overlay.node_count());
         self.retry_early_sizes(context);
@@ -206,7 +206,7 @@ impl Gossip {
     /// for each shard of each restarted node (journal/outages.md).
     fn add_first_sizes(&mut self, context: &mut Context, mut sizes: Vec<Arc<ShardSize>>) {
         let is_close = |size: &ShardSize| {
-            let shard = context.directory.get_shard(&size.shard)?;
+            let shard = context.shard_registry.get_shard(&size.shard)?;
             let known_bytes = self.sizes.get_byte_count(&shard.id)?;
             let byte_count = size.verify_byte_count(&shard.get_tree_root(&size.head.head)).ok()?;
             Some(
@@ -221,7 +221,7 @@ impl Gossip {
     fn compute_size_tolerance(&self, context: &Context, owner: &LabId) -> SizeTolerance {
         let base_quota = context.membership.get_storage_quota(0);
         let increase =
-            base_quota / QUOTA_PRECISION_DIVISOR / context.directory.count_shards(owner).max(1) as u64;
+            base_quota / QUOTA_PRECISION_DIVISOR / context.shard_registry.count_shards(owner).max(1) as u64;
         SizeTolerance { increase, decrease: if self.get_usage(owner) >= base_quota { 0 } else { increase } }
     }
 
@@ -229,7 +229,8 @@ impl Gossip {
     fn retry_early_sizes(&mut self, context: &mut Context) {
         const MAX_WAIT_ROUNDS: usize = 30;
         self.early_sizes.retain(|(round, _)| self.round < round + MAX_WAIT_ROUNDS);
-        let ready = self.early_sizes.extract_if(.., |(_, size)| context.directory.has_shard(&size.shard));
+        let ready =
+            self.early_sizes.extract_if(.., |(_, size)| context.shard_registry.has_shard(&size.shard));
         let sizes = ready.map(|(_, size)| size).collect();
         self.handle_sizes(context, sizes);
     }

@@ -112,7 +112,7 @@ impl LocalShard {
             precedes_seal = certified.head.precedes_in_term(seal_head)
                 || precedes_across_terms(&certified.head, seal_head)
                     && self.are_base_holders_removed(context);
-            shard = context.directory.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
+            shard = context.shard_registry.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
         }
         if precedes_seal {
             certified.head.verify_signer(self.descriptor(), &context.membership, &context.verifier)?;
@@ -141,7 +141,7 @@ impl LocalShard {
     /// Returns whether the owner signed `head` in an ancestor of this shard, before the base.
     pub(super) fn is_ancestor_head(&self, context: &Context, head: &Signed<Head>) -> bool {
         self.is_below_base(Some(head.counter))
-            && context.directory.list_lineage_ids(self.shard.id).skip(1).any(|id| id == head.shard)
+            && context.shard_registry.list_lineage_ids(self.shard.id).skip(1).any(|id| id == head.shard)
             && head.verify_signer(self.descriptor(), &context.membership, &context.verifier).is_ok()
     }
 
@@ -169,7 +169,7 @@ fn precedes_across_terms(head: &Head, later: &Head) -> bool {
 
 /// Returns the replicas of the parent of `shard`.
 pub(super) fn find_predecessors(context: &Context, shard: &Shard) -> Option<[Member; REPLICA_COUNT]> {
-    Some(context.directory.get_shard(&shard.descriptor.origin?.parent)?.descriptor.replicas)
+    Some(context.shard_registry.get_shard(&shard.descriptor.origin?.parent)?.descriptor.replicas)
 }
 
 pub(super) fn is_predecessor(context: &Context, shard: &Shard, node: &NodeId) -> bool {

@@ -168,7 +168,7 @@ impl LocalShard {
             .and_then(|certified| self.handle_reported_certificate(context, certified));
         if self.is_member_node(&from)
             && let Some(recovery) = &mut self.anti_entropy.recovery
-            && context.compared_peers.contains(&from)
+            && context.peers.compared_nodes.contains(&from)
         {
             recovery.entry(from).or_insert(certified_counter);
         }
@@ -365,7 +365,7 @@ impl LocalShard {
     fn send_probes(&self, context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
         let report = self.build_report(context);
         for node in nodes {
-            if context.liveness.admit_report_request(node, self.shard.id) {
+            if context.peers.liveness.admit_report_request(node, self.shard.id) {
                 self.send_message(context, node, ShardMessage::Probe(report.clone()));
             } else {
                 context.probe_node(node);

@@ -17,7 +17,7 @@ const OFFER_INTERVAL: u64 = SECOND;
 
 impl LocalShard {
     /// Returns the other nodes that may hold a copy, if the remaining replicas may lack a saved write.
-    pub(super) fn list_donors(&self, context: &Context) -> BTreeSet<NodeId> {
+    pub(super) fn list_recovery_sources(&self, context: &Context) -> BTreeSet<NodeId> {
         if !self.may_have_lost_values(context) {
             return BTreeSet::new();
         }
@@ -61,7 +61,7 @@ impl LocalShard {
             })
         };
         let is_forced = self.resume_requests.find_forced().is_some();
-        let mut donors = self.list_donors(context);
+        let mut donors = self.list_recovery_sources(context);
         let mut offering = BTreeSet::new();
         if self.may_have_lost_values(context) {
             let others = context.membership.list_nodes().filter(|node| node.lab != self.descriptor().owner);
@@ -95,7 +95,7 @@ impl LocalShard {
             !self.anti_entropy.reports.contains_key(donor) && self.is_required_donor(context, donor)
         };
         self.anti_entropy.donor_search_started_at.is_some_and(|time| context.has_elapsed(time, DONOR_TIMEOUT))
-            && !self.list_donors(context).iter().any(is_missing)
+            && !self.list_recovery_sources(context).iter().any(is_missing)
     }
 
     /// Reports this copy to the nodes that may need it. Placement changes, so they cannot derive every former learner.
@@ -119,7 +119,7 @@ impl LocalShard {
 
     /// Requests the reports that show which donors hold a later state.
     pub(super) fn probe_donors(&mut self, context: &mut Context) {
-        let mut nodes = self.list_donors(context);
+        let mut nodes = self.list_recovery_sources(context);
         if self.may_have_lost_values(context) {
             self.anti_entropy.donor_search_started_at.get_or_insert(context.now);
             // A node that has lost its copy sends no further offer, so only a probe replaces its last one.

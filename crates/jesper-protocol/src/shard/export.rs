@@ -82,9 +82,9 @@ impl Transfer {
         let acknowledged_count = self.next_index as usize - self.unacknowledged_bytes.len();
         self.unacknowledged_bytes.len() < WINDOW_PAGES.min(INITIAL_WINDOW_PAGES + acknowledged_count)
             && !ReadTicket::is_pending(&self.ticket)
-            && !(self.has_values && context.withheld_values.has_request((shard, to.lab)))
+            && !(self.has_values && context.peers.withheld_values.has_request((shard, to.lab)))
             && self.unacknowledged_bytes.iter().sum::<usize>() < WINDOW_BYTES
-            && (context.transfer_budget.can_send_page(&to.lab) || !self.has_values || self.next_index == 0)
+            && (context.budgets.transfer.can_send_page(&to.lab) || !self.has_values || self.next_index == 0)
     }
 }
 
@@ -132,7 +132,7 @@ impl LocalShard {
         let can_export = (state.keeps_values() || !request.with_values)
             && self.exports.0.len() < MAX_EXPORT_COUNT
             && self.exports.0.keys().filter(|node| node.lab == from.lab).count() < MAX_EXPORTS_PER_LAB
-            && (!request.with_values || context.transfer_budget.can_start_transfer(&from.lab))
+            && (!request.with_values || context.budgets.transfer.can_start_transfer(&from.lab))
             && request
                 .byte_count_limit
                 .is_none_or(|limit| context.ledger.get_settled_summary(&self.shard.id).byte_count < limit);
@@ -197,6 +197,7 @@ impl LocalShard {
         let FetchReply::Tail { commits, .. } = reply else { return false };
         let mutations = commits.iter().flat_map(|(commit, _)| commit.body.mutations());
         context
+            .peers
             .withheld_values
             .contains_any((self.shard.id, lab), mutations.map(|mutation| hash_value(mutation.value())))
     }
@@ -206,7 +207,7 @@ impl LocalShard {
             self.descriptor().replicas.iter().filter(|replica| context.is_down(&replica.node)).count();
         while let Some(transfer) = self.exports.0.get_mut(&to)
             && transfer.can_send_page(context, self.shard.id, &to)
-            && (context.exported_item_count < MAX_ITEMS_PER_PAGE
+            && (context.budgets.exported_item_count < MAX_ITEMS_PER_PAGE
                 || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
         {
             context.ledger.begin_deferral();
@@ -221,9 +222,9 @@ impl LocalShard {
                 Ok(page) => {
                     let byte_count = page.byte_count();
                     transfer.unacknowledged_bytes.push_back(byte_count);
-                    context.exported_item_count += page.items.len();
+                    context.budgets.exported_item_count += page.items.len();
                     if transfer.has_values {
-                        context.transfer_budget.record_page(to.lab, byte_count, missing_copy_count);
+                        context.budgets.transfer.record_page(to.lab, byte_count, missing_copy_count);
                     }
                     let is_last = page.is_last;
                     (

@@ -158,7 +158,7 @@ impl LocalShard {
             return;
         }
         // A candidate with a hung disk would depose the writer and never get its own promise.
-        if signer.is_some_and(|signer| context.liveness.has_answered(&signer.node))
+        if signer.is_some_and(|signer| context.peers.liveness.has_answered(&signer.node))
             && let Some(election) = self.role.as_candidate_mut()
             && election.awaits_sync(context.ledger.appended_position(), context.ledger.durable_position())
         {
@@ -189,14 +189,15 @@ impl LocalShard {
             |replica: &Member| find_report(replica).is_some_and(|report| !report.is_catching_up);
         let remaining = Vec::from_iter(self.list_remaining_replicas(context));
         let required_count = self.count_required_promises(context).min(remaining.len());
-        let is_excused = |signer: &Member| {
+        let is_exempt_from_promise = |signer: &Member| {
             *signer == context.me
                 || is_permanently_removed(context, signer)
                 || self.is_overdue_writer(context, signer)
         };
         remaining.iter().filter(|replica| can_promise(replica)).count() >= required_count
             && (remaining.len() >= QUORUM_SIZE
-                || signer.is_none_or(|signer| is_excused(&signer) || find_report(&signer).is_some()))
+                || signer
+                    .is_none_or(|signer| is_exempt_from_promise(&signer) || find_report(&signer).is_some()))
     }
 
     /// Returns whether a failed fetch has left this candidate without the index while the writer may still be serving.
@@ -211,7 +212,7 @@ impl LocalShard {
         let (last_counter, may_have_lost_values) =
             (self.get_last_counter(context), self.may_have_lost_values(context));
         self.role.as_candidate_mut().is_some_and(|election| election.lacks_index(counter, last_counter))
-            && (context.liveness.has_answered(&signer.node) || self.lacks_index_space(context))
+            && (context.peers.liveness.has_answered(&signer.node) || self.lacks_index_space(context))
             && self.resume_requests.is_empty()
             && !may_have_lost_values
     }

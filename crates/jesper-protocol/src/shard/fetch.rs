@@ -41,7 +41,7 @@ impl LocalShard {
         if commit.count_bytes() <= LARGE_COMMIT_BYTES {
             return;
         }
-        context.large_commit_times.insert(commit.head.signer.node, context.now);
+        context.peers.large_commit_times.insert(commit.head.signer.node, context.now);
         if commit.head.counter.sequence == self.get_state(context).next_sequence() {
             self.catch_up.restart_gap_delay(context.now);
         }
@@ -107,7 +107,7 @@ impl LocalShard {
             sources.retain(|node| !context.is_down(node));
         }
         if self.needs_whole_copy(context) && !sources.is_empty() {
-            sources.retain(|node| context.copy_window.can_start_copy(context.now, node));
+            sources.retain(|node| context.budgets.copy_window.can_start_copy(context.now, node));
             if sources.is_empty() {
                 return self.catch_up.open_gap(context.now, counter);
             }
@@ -129,13 +129,13 @@ impl LocalShard {
     fn record_request(&mut self, context: &mut Context, id: u64, source: NodeId, page_index: u64) {
         self.catch_up.record_request(context.now, id, source, page_index);
         if self.needs_whole_copy(context) {
-            context.copy_window.record_request(context.now, self.shard.id, source);
+            context.budgets.copy_window.record_request(context.now, self.shard.id, source);
         }
     }
 
     fn get_gap_delay(&self, context: &Context) -> u64 {
         let writer = self.get_state(context).last_head().map(|head| head.signer.node);
-        let arrived_at = writer.and_then(|writer| context.large_commit_times.get(&writer));
+        let arrived_at = writer.and_then(|writer| context.peers.large_commit_times.get(&writer));
         let is_in_transit = arrived_at.is_some_and(|&time| !context.has_elapsed(time, BULK_IDLE_TIMEOUT));
         if is_in_transit { BULK_GAP_DELAY } else { GAP_DELAY }
     }
@@ -150,7 +150,7 @@ impl LocalShard {
     }
 
     pub(super) fn send_fetch(&mut self, context: &mut Context, source: NodeId) {
-        self.catch_up.start_turn(context.now, source, &context.import_credit, self.is_owner(context));
+        self.catch_up.start_turn(context.now, source, &context.budgets.import_credit, self.is_owner(context));
         self.continue_fetch(context, source);
     }
 
@@ -191,7 +191,12 @@ impl LocalShard {
             && self.catch_up.find_requested_page(id, from).is_none()
             && self.catch_up.accepts_late_reply(&reply, self.get_last_counter(context))
         {
-            self.catch_up.start_turn(context.now, from, &context.import_credit, self.is_owner(context));
+            self.catch_up.start_turn(
+                context.now,
+                from,
+                &context.budgets.import_credit,
+                self.is_owner(context),
+            );
             self.record_request(context, id, from, 0);
         }
         let Some(requested_index) = self.catch_up.find_requested_page(id, from) else { return };
@@ -283,7 +288,7 @@ impl LocalShard {
 
     pub(super) fn tick_catch_up(&mut self, context: &mut Context) {
         let (is_index, is_down) = (self.is_owner(context), |node: &NodeId| context.is_down(node));
-        if self.catch_up.poll_timeout(context.now, &context.import_credit, is_index, is_down) {
+        if self.catch_up.poll_timeout(context.now, &context.budgets.import_credit, is_index, is_down) {
             self.suspend_fetch(context);
         }
         if self.catch_up.poll_suspension_timeout(context.now) {
@@ -293,13 +298,13 @@ impl LocalShard {
 
     pub(super) fn cancel_fetch(&mut self, context: &mut Context) {
         self.catch_up.cancel_fetch();
-        context.copy_window.end_copy(&self.shard.id);
+        context.budgets.copy_window.end_copy(&self.shard.id);
         context.ledger.abort_import(&self.shard.id);
     }
 
     /// Ends the fetch, and keeps what it has imported for the next one.
     fn suspend_fetch(&mut self, context: &mut Context) {
-        context.copy_window.end_copy(&self.shard.id);
+        context.budgets.copy_window.end_copy(&self.shard.id);
         context.ledger.suspend_import(&self.shard.id);
         self.catch_up.suspend_fetch(context.now, context.ledger.get_resume_point(&self.shard.id).is_some());
     }
@@ -366,7 +371,7 @@ impl LocalShard {
             }
         }
         self.confirm_lost_values(context, source, &page)?;
-        context.import_credit.add_page(&page, self.is_owner(context), context.membership.limits());
+        context.budgets.import_credit.add_page(&page, self.is_owner(context), context.membership.limits());
         context.counters.transferred_bytes += page.byte_count() as u64;
         if page.is_last {
             self.keep_tail_heads(context, 0);

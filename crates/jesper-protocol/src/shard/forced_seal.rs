@@ -165,14 +165,16 @@ impl LocalShard {
         let mut covered = self.list_covered_promises(context, election);
         let has_waited = context.has_elapsed(election.started_at(), OVERDUE_PROMISE_TIMEOUT);
         // A node that lost its disk can have a lower incarnation than before, if that one was never announced.
-        let is_excused = |member: &Member| {
+        let is_exempt_from_promise = |member: &Member| {
             is_permanently_removed(context, member)
                 || has_waited && self.is_overdue_writer(context, member)
                 || election.promises().keys().any(|other| other.node == member.node && other != member)
         };
-        remove_contested_promises(&mut covered, self.get_last_term(context), is_excused);
-        let signer =
-            self.get_quorum_head(context).map(|head| head.signer).filter(|signer| !is_excused(signer));
+        remove_contested_promises(&mut covered, self.get_last_term(context), is_exempt_from_promise);
+        let signer = self
+            .get_quorum_head(context)
+            .map(|head| head.signer)
+            .filter(|signer| !is_exempt_from_promise(signer));
         let writers =
             self.list_required_writers(context).into_iter().map(|node| context.membership.get_member(&node));
         let mut members = promises.iter().map(|promise| promise.member).chain(signer).chain(writers);

@@ -56,7 +56,7 @@ impl LocalShard {
         let Some(fork) = evidence.as_fork() else { return };
         if !fork.stops_shard(self.descriptor(), fork.term())
             || self.find_fork(fork.term()).is_some()
-            || self.is_from_retired_outsider(context, fork)
+            || self.has_retired_non_writer_signer(context, fork)
         {
             return;
         }
@@ -81,7 +81,7 @@ impl LocalShard {
     pub(super) fn tick_forks(&mut self, context: &Context) {
         let mut forks = std::mem::take(&mut self.forks);
         forks.retain(|evidence| {
-            evidence.as_fork().is_some_and(|fork| !self.is_from_retired_outsider(context, fork))
+            evidence.as_fork().is_some_and(|fork| !self.has_retired_non_writer_signer(context, fork))
         });
         self.forks = forks;
     }
@@ -98,8 +98,11 @@ impl LocalShard {
     /// Has the other replicas compare `head`, which is in this node's log, with theirs.
     pub(super) fn forward_head(&self, context: &mut Context, head: Signed<Head>) {
         // After a move, the other side of the fork may be known only to another replaced replica.
-        let replicas =
-            context.directory.get_shard(&head.shard).into_iter().flat_map(|shard| shard.descriptor.replicas);
+        let replicas = context
+            .shard_registry
+            .get_shard(&head.shard)
+            .into_iter()
+            .flat_map(|shard| shard.descriptor.replicas);
         for peer in BTreeSet::from_iter(replicas.map(|replica| replica.node).chain(self.list_peers(context)))
         {
             context.send_message(peer, PeerMessage::CompareHeads(vec![head.clone()]));
@@ -182,7 +185,7 @@ impl LocalShard {
     }
 
     /// Returns whether a retired node signed a head of `fork` in another writer's term. No log accepts such a head.
-    fn is_from_retired_outsider(&self, context: &Context, fork: &Fork) -> bool {
+    fn has_retired_non_writer_signer(&self, context: &Context, fork: &Fork) -> bool {
         self.find_term_writer(context, fork.term())
             .is_some_and(|writer| fork.list_retired_signers(&context.membership).any(|node| node != writer))
     }
@@ -201,7 +204,7 @@ pub(crate) fn compare_with_unlogged_heads(
     head: &Signed<Head>,
 ) -> Option<Evidence> {
     let find_descriptor = |head: &Head| {
-        let descriptor = context.directory.get_shard(&head.shard)?.descriptor.clone();
+        let descriptor = context.shard_registry.get_shard(&head.shard)?.descriptor.clone();
         let signer = head.signer.node;
         (signer.lab == descriptor.owner && context.membership.is_known_node(&signer)).then_some(descriptor)
     };
@@ -227,7 +230,7 @@ fn publish_fork(
     conflict: Conflict,
 ) -> Option<Evidence> {
     let [first, second] = heads.map(|head| {
-        Some(Branch { descriptor: context.directory.get_shard(&head.shard)?.descriptor.clone(), head })
+        Some(Branch { descriptor: context.shard_registry.get_shard(&head.shard)?.descriptor.clone(), head })
     });
     let mut evidence = Evidence::new_fork([first?, second?], conflict);
     evidence.attach_signer_proofs(&context.membership);

@@ -40,7 +40,7 @@ impl DiskSpace {
         !self.is_full(context)
             || self.may_use_reserve
                 && context.ledger.has_reserve_space(byte_count)
-                && context.owner_loads.has_reserve(&self.owner)
+                && context.budgets.owner_loads.has_reserve(&self.owner)
     }
 
     pub fn is_full(&self, context: &Context) -> bool {
@@ -50,7 +50,7 @@ impl DiskSpace {
     /// Returns whether `byte_count` bytes fit on the disk, and the owner is within its limit on this node.
     pub fn has_space(&self, context: &Context, byte_count: u64) -> bool {
         context.ledger.has_shard_space(&self.shard_id, byte_count)
-            && !context.owner_loads.is_past_limit(&self.owner)
+            && !context.budgets.owner_loads.is_past_limit(&self.owner)
     }
 }
 
@@ -107,7 +107,7 @@ impl LocalShard {
 
     /// Returns why this node's own checks of `node` justify replacing it in this shard.
     pub(super) fn get_suspicion(&self, context: &Context, node: &NodeId) -> Option<SuspicionReason> {
-        let is_full = context.liveness.full_replicas.contains(&(self.shard.id, *node));
+        let is_full = context.peers.liveness.full_replicas.contains(&(self.shard.id, *node));
         context.get_suspicion(node).or(is_full.then_some(SuspicionReason::Unreachable))
     }
 

@@ -247,7 +247,7 @@ impl LocalShard {
             (target.byte_count < held.byte_count
                 || target.byte_count == held.byte_count && self.get_replica_index(context).is_some())
                 && !self.is_owner(context)
-                && (!context.owner_loads.is_past_limit(&self.descriptor().owner)
+                && (!context.budgets.owner_loads.is_past_limit(&self.descriptor().owner)
                     || measure_tree_load(target) <= measure_tree_load(held))
         })
     }

@@ -74,8 +74,8 @@ impl LocalShard {
 
     /// Lists the remaining replicas of each forced seal in the lineage that had fewer than three, `node` among them.
     fn list_seal_holders(&self, context: &Context, node: NodeId) -> impl Iterator<Item = LastHolders> {
-        context.directory.list_lineage_ids(self.shard.id).filter_map(move |id| {
-            let succession = context.directory.get_succession(&id)?;
+        context.shard_registry.list_lineage_ids(self.shard.id).filter_map(move |id| {
+            let succession = context.shard_registry.get_succession(&id)?;
             let promises = &succession.seal.forced.as_ref()?.promises;
             let nodes = Vec::from_iter(promises.iter().map(|cited| cited.promise.member.node));
             let end_sequence = succession.certificate.head().counter.sequence;

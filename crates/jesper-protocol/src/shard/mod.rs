@@ -160,7 +160,7 @@ impl LocalShard {
             }
             ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, notice),
             ShardMessage::Receipt { counter, receipt, comparison_nonce } => {
-                context.peer_latencies.record_receipt(from, self.shard.id, counter.sequence, context.now);
+                context.peers.latencies.record_receipt(from, self.shard.id, counter.sequence, context.now);
                 self.record_comparison_nonce(from, comparison_nonce);
                 self.handle_receipt(from, counter, receipt, Some(comparison_nonce));
             }

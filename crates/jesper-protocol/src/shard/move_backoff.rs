@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use jesper_types::{Directory, LabId, Shard};
+use jesper_types::{LabId, Shard, ShardRegistry};
 
 use super::LocalShard;
 use crate::{SECOND, context::Context};
@@ -23,7 +23,7 @@ impl LocalShard {
     }
 
     pub(super) fn compute_move_delay(&self, context: &Context, lab: &LabId) -> u64 {
-        let move_counts = self.move_counts.get_or_init(|| count_moves(&context.directory, &self.shard));
+        let move_counts = self.move_counts.get_or_init(|| count_moves(&context.shard_registry, &self.shard));
         compute_delay(move_counts.get(lab).copied().unwrap_or(0))
     }
 
@@ -32,7 +32,7 @@ impl LocalShard {
     pub(super) fn is_reseal_due(&self, context: &Context) -> bool {
         let (mut shard, mut seal_count) = (self.shard.clone(), 0);
         while let Some(parent) =
-            shard.descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent))
+            shard.descriptor.origin.and_then(|origin| context.shard_registry.get_shard(&origin.parent))
             && parent.descriptor.range == shard.descriptor.range
         {
             seal_count += usize::from(parent.descriptor.replicas == shard.descriptor.replicas);
@@ -44,7 +44,7 @@ impl LocalShard {
 
 /// Counts, per lab, the moves in the group or of the range of `shard` that added a member of that lab.
 /// Only a split can therefore reset the delay, and splits are limited.
-fn count_moves(directory: &Directory, shard: &Arc<Shard>) -> BTreeMap<LabId, usize> {
+fn count_moves(directory: &ShardRegistry, shard: &Arc<Shard>) -> BTreeMap<LabId, usize> {
     let mut move_counts = BTreeMap::new();
     for (parent, successor) in list_counted_seals(directory, shard) {
         let members = successor.descriptor.replicas.iter();
@@ -58,7 +58,7 @@ fn count_moves(directory: &Directory, shard: &Arc<Shard>) -> BTreeMap<LabId, usi
 /// Returns each seal as its parent and successor, newest first. It skips those in the group that keep the placement,
 /// because a lineage can have thousands of them.
 fn list_counted_seals(
-    directory: &Directory,
+    directory: &ShardRegistry,
     shard: &Arc<Shard>,
 ) -> impl Iterator<Item = (Arc<Shard>, Arc<Shard>)> {
     let is_in_group = |other: &Shard| other.descriptor.slot.id == shard.descriptor.slot.id;

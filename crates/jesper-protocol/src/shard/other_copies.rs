@@ -25,8 +25,8 @@ impl LocalShard {
                         || context.me.node < replica.node && std::mem::take(&mut may_be_damaged))
             };
             !is_permanently_removed(context, replica)
-                && context.get_failed_since(&replica.node).is_none()
-                && !context.failed_audits.contains_key(&replica.node)
+                && context.peers.get_failed_since(&replica.node).is_none()
+                && !context.peers.failed_audits.contains_key(&replica.node)
                 && self.get_report_since(replica, time).is_some_and(has_copy)
         })
     }

@@ -82,7 +82,7 @@ impl LocalShard {
         };
         !replaced.clone().any(needs_repair)
             && replaced.any(|Member { node, .. }| {
-                context.unanswered_audits.contains(&(self.shard.id, *node))
+                context.peers.unanswered_audits.contains(&(self.shard.id, *node))
                     && plan.replicas.iter().any(|member| member.node.lab == node.lab)
             })
     }
@@ -91,7 +91,7 @@ impl LocalShard {
     /// This node's lineage need not show a loss: a client may hold a forced certificate of a seal that also has a quorum.
     pub(super) fn permits_acceptance(&self, context: &Context) -> bool {
         self.shard.creation.as_ref().is_some_and(|creation| {
-            let parent = context.directory.get_shard(&creation.parent());
+            let parent = context.shard_registry.get_shard(&creation.parent());
             !creation.is_acceptance(parent.as_ref().and_then(|parent| parent.creation.as_deref()))
         })
     }
@@ -187,7 +187,7 @@ impl LocalShard {
     }
 
     pub(super) fn is_below_shard_limit(&self, context: &Context) -> bool {
-        let shard_count = context.directory.count_shards(&self.descriptor().owner);
+        let shard_count = context.shard_registry.count_shards(&self.descriptor().owner);
         (shard_count as u64) < context.membership.limits().max_shards_per_owner
     }
 
@@ -240,7 +240,7 @@ impl LocalShard {
             let get_priority = |member: &Member| {
                 let has_own_substitute = placed.iter().any(|other| other.node.lab == member.node.lab);
                 let is_unhealthy = is_permanently_removed(context, member)
-                    || context.get_failed_since(&member.node).is_some()
+                    || context.peers.get_failed_since(&member.node).is_some()
                     || !context.membership.is_active(&member.node);
                 let [site, added_site] =
                     [member, addition].map(|member| context.membership.get_site(&member.node.lab));
@@ -311,6 +311,6 @@ pub fn is_permanently_removed(context: &Context, member: &Member) -> bool {
 /// forced seal that names it as a witness or a new replica.
 pub(super) fn may_be_unknown_to_peers(context: &Context, node: &NodeId) -> bool {
     let is_in_first_list = |lab: &Lab| lab.get_first_list().nodes.iter().any(|entry| entry.key == node.key);
-    context.root_conflict_labs.contains(&node.lab)
+    context.tiers.root_conflict_labs.contains(&node.lab)
         && !context.membership.get_lab(&node.lab).is_some_and(is_in_first_list)
 }

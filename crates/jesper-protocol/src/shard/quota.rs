@@ -33,7 +33,7 @@ impl LocalShard {
     pub fn measure_owner_loads(context: &mut Context, gossip: &Gossip, mut shards: Vec<&mut Self>) {
         shards.retain(|local| !local.is_owner(context));
         context.set_owner_loads(sum_loads(context, &shards));
-        shards.retain(|local| context.owner_loads.is_past_limit(&local.descriptor().owner));
+        shards.retain(|local| context.budgets.owner_loads.is_past_limit(&local.descriptor().owner));
         // An honest owner does not control these parts of its load, so they must not block its writes.
         for local in &mut shards {
             local.settle_tail(context);
@@ -42,11 +42,12 @@ impl LocalShard {
         }
         context.set_owner_loads(sum_loads(context, &shards));
         context
+            .budgets
             .owner_loads
             .set_shard_counts(&Vec::from_iter(shards.iter().map(|local| local.descriptor().owner)));
-        let mut excess_growth = std::mem::take(&mut context.excess_growth);
+        let mut excess_growth = std::mem::take(&mut context.budgets.excess_growth);
         excess_growth.retain(|owner, _| gossip.get_usage(owner) >= context.get_quota(owner));
-        context.excess_growth = excess_growth;
+        context.budgets.excess_growth = excess_growth;
     }
 
     /// On the writer: fails if `mutation` must not raise its key's charge.
@@ -56,7 +57,7 @@ impl LocalShard {
         gossip: &Gossip,
         mutation: &Mutation,
     ) -> Result<(), Refusal> {
-        if !context.ledger.has_space((context.pending_write_bytes + mutation.count_bytes()) as u64) {
+        if !context.ledger.has_space((context.budgets.pending_write_bytes + mutation.count_bytes()) as u64) {
             return Err(Refusal::DiskFull);
         }
         self.check_replica_space(context)?;
@@ -70,8 +71,8 @@ impl LocalShard {
         }
         let owner = &self.descriptor().owner;
         let (usage, quota, tier) =
-            (gossip.get_usage(owner), context.get_quota(owner), context.get_tier(owner));
-        if context.is_own_tier_unknown && !context.penalized_labs.contains(owner) {
+            (gossip.get_usage(owner), context.get_quota(owner), context.tiers.get_tier(owner));
+        if context.tiers.is_own_tier_unknown && !context.tiers.penalized_labs.contains(owner) {
             return Err(Refusal::Unavailable(format!(
                 "the node has a new or unverified disk, and cannot tell yet whether its lab has earned more than tier {tier}; `jesper tier` names any unread receipts"
             )));
@@ -90,7 +91,9 @@ impl LocalShard {
     ) -> Result<u64, Rejection> {
         self.check_tail_size(context, commit)?;
         let (owner, mutations) = (self.descriptor().owner, commit.body.mutations());
-        if self.counts_as_term(context, commit) && !context.owner_loads.admits_term(&owner, context.now) {
+        if self.counts_as_term(context, commit)
+            && !context.budgets.owner_loads.admits_term(&owner, context.now)
+        {
             return Err(Rejection::DiskFull);
         }
         // The writer signs no further barrier once it has this replica's report.
@@ -117,7 +120,7 @@ impl LocalShard {
             // A commit that cannot become durable would only block the reads of its keys.
             0 if context.ledger.can_become_durable(commit.count_bytes() as u64) => Ok(0),
             _ if !has_space => Err(Rejection::DiskFull),
-            _ if context.excess_growth.get(&owner) > Some(&get_in_flight_bytes(context)) => {
+            _ if context.budgets.excess_growth.get(&owner) > Some(&get_in_flight_bytes(context)) => {
                 Err(Rejection::OverQuota)
             }
             growth => Ok(growth),
@@ -128,10 +131,10 @@ impl LocalShard {
     pub(super) fn record_admission(&mut self, context: &mut Context, commit: &Commit, excess_growth: u64) {
         let owner = self.descriptor().owner;
         if self.counts_as_term(context, commit) {
-            context.owner_loads.record_term(owner, context.now);
+            context.budgets.owner_loads.record_term(owner, context.now);
         }
         if excess_growth > 0 {
-            *context.excess_growth.entry(owner).or_default() += excess_growth;
+            *context.budgets.excess_growth.entry(owner).or_default() += excess_growth;
         }
         self.exports.record_commit(commit);
         self.disk_space.import.failed_import = None;
@@ -160,7 +163,7 @@ impl LocalShard {
     fn counts_as_term(&self, context: &Context, commit: &Commit) -> bool {
         opens_term(commit)
             || matches!(commit.body, CommitBody::ReadBarrier(_))
-                && !context.owner_loads.has_reserve(&self.descriptor().owner)
+                && !context.budgets.owner_loads.has_reserve(&self.descriptor().owner)
     }
 
     fn check_tail_size(&self, context: &Context, commit: &Commit) -> Result<(), VerifyError> {

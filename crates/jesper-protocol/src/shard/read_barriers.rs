@@ -126,7 +126,7 @@ impl LocalShard {
         *request_count += 1;
         barriers.is_urgent = !is_over_budget || barriers.is_urgent && !barriers.waiting.is_empty();
         barriers.waiting.push(request);
-        context.work_shares.add_work(REQUEST_WORK_US);
+        context.budgets.work_shares.add_work(REQUEST_WORK_US);
         Ok(())
     }
 

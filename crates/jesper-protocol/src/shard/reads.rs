@@ -284,7 +284,9 @@ impl LocalShard {
             return false;
         }
         let response = match records {
-            Ok(records) if context.withheld_values.contains_records((self.shard.id, read.lab), &records) => {
+            Ok(records)
+                if context.peers.withheld_values.contains_records((self.shard.id, read.lab), &records) =>
+            {
                 Response::Refused(Refusal::Unavailable(
                     "a spot check of the caller's lab covers this value".into(),
                 ))

@@ -53,7 +53,7 @@ pub(crate) struct Rejoin {
 impl Rejoin {
     pub(super) fn load(context: &mut Context, id: &ShardId) -> Self {
         let mut rejoin = Self { may_be_retired: is_enforced(Rule::ExcludeRetirement), ..Self::default() };
-        rejoin.is_learner = context.directory.get_shard(id).is_some_and(|shard| {
+        rejoin.is_learner = context.shard_registry.get_shard(id).is_some_and(|shard| {
             shard.descriptor.owner != context.me.node.lab
                 && !shard.descriptor.has_replica_node(&context.me.node)
         });
@@ -65,7 +65,7 @@ impl Rejoin {
     /// Makes the successor shard `id` repeat only the checks that `parent` has not finished.
     pub fn inherit_checks(&mut self, context: &mut Context, id: &ShardId, parent: &Self) {
         self.may_be_retired = parent.may_be_retired;
-        let creation = context.directory.get_shard(id).and_then(|shard| shard.creation.clone());
+        let creation = context.shard_registry.get_shard(id).and_then(|shard| shard.creation.clone());
         let is_new_shard =
             creation.as_ref().is_some_and(|succession| parent.precedes_certificate(succession));
         // A learner's comparison assumes three holders, and a forced seal can have fewer.
@@ -487,7 +487,7 @@ impl LocalShard {
     /// that knows the forced seal, and before that seal the owner has asked half of the directory nodes.
     /// A node of the owner may have missed the retirement too, so its answer counts only until a lease would expire.
     fn can_exclude_retirement(&self, context: &Context) -> bool {
-        let has_answered = |node: &NodeId| context.liveness.has_answered(node);
+        let has_answered = |node: &NodeId| context.peers.liveness.has_answered(node);
         context.has_lease()
             || self.is_owner(context)
             || self.get_quorum_head(context).is_none()

@@ -121,7 +121,7 @@ impl LocalShard {
     /// Answers the requests on a shard that closes. The successors of a seal in a forked era are still stopped.
     pub(super) fn close_resume_requests(&mut self, context: &mut Context, refusal: &Refusal) {
         let seal_term = context
-            .directory
+            .shard_registry
             .get_succession(&self.shard.id)
             .map(|succession| succession.certificate.head().counter.term);
         if self.find_stopping_fork_since(context, seal_term).is_none() {

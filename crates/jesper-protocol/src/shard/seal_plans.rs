@@ -41,7 +41,7 @@ impl LocalShard {
         Ok(())
     }
 
-    pub fn request_group_change(&mut self, group: Slot) {
+    pub fn request_group_change(&mut self, group: ReplicaGroupId) {
         if let Some(writer) = self.role.as_writer_mut().filter(|_| group != self.shard.descriptor.slot) {
             writer.reconfiguration.request_group(group);
         }
@@ -91,15 +91,20 @@ impl LocalShard {
     }
 
     pub(super) fn handle_move_request(&mut self, context: &mut Context, from: NodeId, node: NodeId) {
-        context.move_request_times.retain(|_, time| context.now.abs_diff(*time) < MOVE_REQUEST_INTERVAL);
+        context
+            .budgets
+            .move_request_times
+            .retain(|_, time| context.now.abs_diff(*time) < MOVE_REQUEST_INTERVAL);
         if let Some(writer) = self.role.as_writer_mut()
             && self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
             && (context.has_spare_cpu()
                 || context.ledger.get_summary(&self.shard.id).byte_count
                     > context.membership.limits().split_byte_count / 4)
-            && let Entry::Vacant(entry) =
-                context.move_request_times.entry((self.shard.descriptor.range.start.clone(), from.lab))
+            && let Entry::Vacant(entry) = context
+                .budgets
+                .move_request_times
+                .entry((self.shard.descriptor.range.start.clone(), from.lab))
         {
             entry.insert(context.now);
             writer.reconfiguration.request_node(node);
@@ -275,14 +280,14 @@ impl LocalShard {
             }
         }
         let mut excluded =
-            state.collect_suspects(context.now, |node| context.get_failed_since(node).is_some());
+            state.collect_suspects(context.now, |node| context.peers.get_failed_since(node).is_some());
         // An earlier exclusion keeps its reason.
         excluded.extend(self.list_exclusions().iter().copied());
         excluded.retain(|node, reason| {
             context.probe_node(*node);
             let has_returned = *reason == SuspicionReason::Unreachable
-                && context.liveness.has_answered(node)
-                && context.get_failed_since(node).is_none()
+                && context.peers.liveness.has_answered(node)
+                && context.peers.get_failed_since(node).is_none()
                 && self.find_full_report(node).is_none();
             context.membership.is_active(node) && !has_returned
         });

@@ -36,7 +36,7 @@ pub fn build_head(signer: Member, counter: Counter) -> Signed<Head> {
 
 /// A directory with one chain of unsigned seals.
 pub struct TestLineage {
-    pub directory: Directory,
+    pub directory: ShardRegistry,
     /// The newest shard of the chain.
     pub shard: std::sync::Arc<Shard>,
     seal_count: u64,
@@ -45,7 +45,7 @@ pub struct TestLineage {
 impl TestLineage {
     pub fn new() -> Self {
         let pool = GeneratedPool::new(1, &[1; 6], PoolSettings::default());
-        let directory = Directory::new(&pool.membership);
+        let directory = ShardRegistry::new(&pool.membership);
         let shard = directory.find_shard(&pool.labs[0].id, &[]).unwrap();
         Self { directory, shard, seal_count: 0 }
     }

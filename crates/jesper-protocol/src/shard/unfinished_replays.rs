@@ -74,7 +74,7 @@ impl LocalShard {
         anchor_term: Option<Term>,
     ) -> Result<(), Rejection> {
         let descriptor = &self.shard.descriptor;
-        let lab = context.work_shares.get_charged_lab().unwrap_or(descriptor.owner);
+        let lab = context.budgets.work_shares.get_charged_lab().unwrap_or(descriptor.owner);
         let replays = &mut self.unfinished_replays.0;
         let earlier = replays.get_mut(&lab).filter(|replay| replay.commit == *commit);
         let mut walks = earlier.map(|replay| std::mem::take(&mut replay.walks)).unwrap_or_default();

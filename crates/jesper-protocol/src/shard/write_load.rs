@@ -77,7 +77,7 @@ impl LocalShard {
         let is_hot = load.update_rate > context.membership.limits().split_updates_per_second;
         load.split_key = is_hot.then(|| find_balancing_key(&window.keys)).flatten().cloned();
         for replica in self.descriptor().replicas.iter().filter(|_| self.role.is_writer()) {
-            let contact = context.liveness.get_last_contact(&replica.node);
+            let contact = context.peers.liveness.get_last_contact(&replica.node);
             if contact.is_none_or(|time| context.has_elapsed(time, REPLICA_SILENCE_TIMEOUT)) {
                 context.probe_node(replica.node);
             }

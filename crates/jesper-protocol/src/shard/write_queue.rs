@@ -100,7 +100,9 @@ impl WriteQueue {
     }
 
     fn pop_write(&mut self, context: &mut Context) -> Option<QueuedWrite> {
-        self.0.pop_front().inspect(|write| context.pending_write_bytes -= write.mutation.count_bytes())
+        self.0
+            .pop_front()
+            .inspect(|write| context.budgets.pending_write_bytes -= write.mutation.count_bytes())
     }
 }
 
@@ -126,10 +128,10 @@ impl LocalShard {
         if let Some(delegate) = self.get_takeover_delegate(context).filter(|_| !self.role.is_writer()) {
             return Err(Refusal::NotWriter { hint: Some(delegate) });
         }
-        context.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
+        context.budgets.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
         if self.queue.0.len() >= MAX_QUEUE_LENGTH
-            || context.unsynced_commits.is_full()
-            || context.pending_write_bytes + byte_count > MAX_PENDING_WRITE_BYTES
+            || context.budgets.unsynced_commits.is_full()
+            || context.budgets.pending_write_bytes + byte_count > MAX_PENDING_WRITE_BYTES
         {
             return Err(Refusal::Overloaded { retry_after_ms: 100 });
         }
@@ -137,7 +139,7 @@ impl LocalShard {
             Err(refusal) if !mutation.value().is_empty() => return Err(refusal),
             result => result.err().map(Box::new),
         };
-        context.pending_write_bytes += byte_count;
+        context.budgets.pending_write_bytes += byte_count;
         self.write_load.record_write(context, mutation.key.as_bytes());
         // Sharing a ticket keeps the writes of one key in order.
         let ticket = context.ledger.is_cache_cold().then(|| {
@@ -229,7 +231,7 @@ impl LocalShard {
                 is_write_once || write.condition != Condition::Always || write.growth_refusal.is_some();
             let response = if let Err(error) = self.reauthorize_write(context, &write) {
                 Some(Response::Refused(Refusal::PermissionDenied(error.to_string())))
-            } else if let Err(refusal) = context.peer_clocks.check_request_id(
+            } else if let Err(refusal) = context.peers.clocks.check_request_id(
                 mutation.request_id,
                 context.get_wall_time(),
                 last_timestamp,
@@ -269,7 +271,7 @@ impl LocalShard {
             writer.recent_requests.chain_search = search;
         }
         for write in deferred.into_iter().rev() {
-            context.pending_write_bytes += write.mutation.count_bytes();
+            context.budgets.pending_write_bytes += write.mutation.count_bytes();
             self.queue.0.push_front(write);
         }
         (tokens, mutations)

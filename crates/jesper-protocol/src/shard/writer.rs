@@ -252,12 +252,12 @@ impl LocalShard {
             byte_count,
             signed_at: context.now,
         });
-        context.pending_write_bytes += byte_count;
-        context.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
-        context.unsynced_commits.record_commit(context.ledger.appended_position(), byte_count);
+        context.budgets.pending_write_bytes += byte_count;
+        context.budgets.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
+        context.budgets.unsynced_commits.record_commit(context.ledger.appended_position(), byte_count);
         context.counters.signed_commits += 1;
         for replica in self.descriptor().replicas.iter().filter(|_| byte_count < MAX_TIMED_COMMIT_BYTES) {
-            context.peer_latencies.record_commit(replica.node, self.shard.id, sequence, context.now);
+            context.peers.latencies.record_commit(replica.node, self.shard.id, sequence, context.now);
         }
         self.send_to_peers(context, &message);
         for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
@@ -364,7 +364,7 @@ impl LocalShard {
             context.send_refusal(token, Refusal::NotWriter { hint: None });
         }
         for pending in writer.pipeline {
-            context.pending_write_bytes -= pending.byte_count;
+            context.budgets.pending_write_bytes -= pending.byte_count;
             pending
                 .tokens
                 .into_iter()
@@ -490,7 +490,7 @@ impl LocalShard {
             );
         }
         for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {
-            context.pending_write_bytes -= byte_count;
+            context.budgets.pending_write_bytes -= byte_count;
             let certificate = Arc::new(self.build_certificate(context, &certified, &commit.head));
             self.complete_read_barrier(context, &certificate);
             let batch_size = batch.headers.len() as u32;

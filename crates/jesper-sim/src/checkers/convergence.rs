@@ -7,7 +7,7 @@ use std::{
 
 use jesper_client::ReadOptions;
 use jesper_types::{
-    Directory, Key, KeyRange, LabId, Member, Shard, Succession,
+    Key, KeyRange, LabId, Member, Shard, ShardRegistry, Succession,
     wire::{Request, ResumePolicy},
 };
 
@@ -75,8 +75,8 @@ impl Simulation {
     }
 
     /// Returns the union of the running nodes' directories, which must agree on every seal.
-    pub fn merge_directories(&self) -> CheckResult<Directory> {
-        let mut directory = Directory::new(&self.membership);
+    pub fn merge_directories(&self) -> CheckResult<ShardRegistry> {
+        let mut directory = ShardRegistry::new(&self.membership);
         for (_, core) in self.list_cores() {
             for succession in self.list_successions(core.directory()) {
                 let result = directory.add_succession(&succession, core.membership(), &self.verifier);
@@ -92,7 +92,7 @@ impl Simulation {
     }
 
     /// Lists the successions in `directory`, parents first.
-    pub fn list_successions(&self, directory: &Directory) -> Vec<Arc<Succession>> {
+    pub fn list_successions(&self, directory: &ShardRegistry) -> Vec<Arc<Succession>> {
         let first_ids = self.membership.list_first_descriptors().map(|descriptor| descriptor.compute_id());
         first_ids.flat_map(|id| directory.list_descendants(&id, &KeyRange::full(), usize::MAX)).collect()
     }
@@ -175,7 +175,7 @@ impl Simulation {
         }
     }
 
-    pub(super) fn write_to_each_shard(&mut self, lab: usize, directory: &Directory) -> CheckResult {
+    pub(super) fn write_to_each_shard(&mut self, lab: usize, directory: &ShardRegistry) -> CheckResult {
         let (client, owner) = (self.add_client(lab), self.pool.labs[lab].id);
         let mut keys = Vec::from_iter((0..self.config.key_count).map(create_key));
         keys.dedup_by_key(|key| directory.find_shard(&owner, key.as_bytes()).map(|shard| shard.id));

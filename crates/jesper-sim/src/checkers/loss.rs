@@ -2,14 +2,18 @@
 //! seal, and no call may silently mix the abandoned state with the one that replaced it.
 
 use jesper_client::{Error, SavedWrite};
-use jesper_types::{CommitBody, Counter, Directory, KeyRange, Shard, ShardId, Succession};
+use jesper_types::{CommitBody, Counter, KeyRange, Shard, ShardId, ShardRegistry, Succession};
 
 use super::{CheckResult, ensure, history::Chains};
 use crate::{client::Call, simulation::Simulation};
 
 impl Simulation {
     /// Checks the calls whose results forced seals abandoned, and then makes their outcomes unknown.
-    pub(super) fn check_reported_losses(&mut self, directory: &Directory, chains: &Chains) -> CheckResult {
+    pub(super) fn check_reported_losses(
+        &mut self,
+        directory: &ShardRegistry,
+        chains: &Chains,
+    ) -> CheckResult {
         let mut abandoned = Vec::new();
         for succession in
             self.list_successions(directory).iter().filter(|succession| succession.seal.forced.is_some())
@@ -31,7 +35,7 @@ impl Simulation {
     /// Returns the indexes of the calls whose results the forced seal of `shard` may have abandoned.
     fn check_forced_seal(
         &self,
-        directory: &Directory,
+        directory: &ShardRegistry,
         shard: &Shard,
         succession: &Succession,
         chains: &Chains,
@@ -78,7 +82,7 @@ impl Simulation {
     }
 
     /// If `directory` lacks shard `id`, returns the nearest ancestor that it holds.
-    fn find_resealed_ancestor(&self, directory: &Directory, id: ShardId) -> Option<ShardId> {
+    fn find_resealed_ancestor(&self, directory: &ShardRegistry, id: ShardId) -> Option<ShardId> {
         if directory.has_shard(&id) {
             return None;
         }

@@ -41,7 +41,8 @@ pub fn fork_after_filling_evidence(simulation: &mut Simulation, Roles { writers,
     let shards = simulation.merge_directories()?.list_shards(&shard.descriptor.owner, &KeyRange::full());
     let other = shards.iter().find(|other| other.id != shard.id).expect("the split succeeded");
     for index in 0..INVENTED_FORK_COUNT {
-        let descriptor = Descriptor { slot: Slot { id: index, depth: 0 }, ..other.descriptor.clone() };
+        let descriptor =
+            Descriptor { slot: ReplicaGroupId { id: index, depth: 0 }, ..other.descriptor.clone() };
         let evidence =
             create_fork(simulation, writers[0], descriptor, Term { number: 1000 + index, nonce: 0 });
         simulation.submit_request(writers[0], Request::ReportEvidence(evidence));
@@ -105,7 +106,8 @@ pub fn fork_old_term_with_retired_key(
     simulation.run_for(10 * SECOND)?;
     let penalty = (simulation.config.limits.fork_penalty_ms * MILLISECOND) as i64;
     for fork_index in 0..3 {
-        let descriptor = Descriptor { slot: Slot { id: fork_index, depth: 0 }, ..descriptor.clone() };
+        let descriptor =
+            Descriptor { slot: ReplicaGroupId { id: fork_index, depth: 0 }, ..descriptor.clone() };
         let evidence = create_fork(simulation, writers[0], descriptor, last_head.counter.term);
         simulation.submit_request(replicas[0], Request::ReportEvidence(evidence));
         simulation.run_for(2 * SECOND)?;

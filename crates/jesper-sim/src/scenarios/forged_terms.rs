@@ -193,7 +193,7 @@ pub fn seal_old_shard_again(simulation: &mut Simulation, roles: Roles) -> CheckR
     forged.certificate = certify_by_writer(simulation, head);
     for witnesses in [early_witnesses, collect_witnesses(simulation, roles.writers[0], old_id)?] {
         let succession = Arc::new(Succession { witnesses, ..forged.clone() });
-        let result = Directory::new(&simulation.membership).add_succession(
+        let result = ShardRegistry::new(&simulation.membership).add_succession(
             &succession,
             &simulation.membership,
             &simulation.verifier,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use jesper_types::{KeyRange, Shard, ShardId, Slot};
+use jesper_types::{KeyRange, ReplicaGroupId, Shard, ShardId};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Roles, balancing::split_at_every_key};
@@ -101,9 +101,10 @@ pub fn take_incarnations_between_group_changes(
 ) -> CheckResult {
     super::seals::split_first_shard(simulation, writers[0])?;
     let (owner, node) = (simulation.pool.labs[0].id, simulation.nodes[replicas[0]].id);
-    let has_node =
-        |group: &Slot| simulation.membership.place_replicas(&owner, *group, &|_| false).contains(&node);
-    for group in Vec::from_iter((1..).map(Slot::from_group).filter(has_node).take(6)) {
+    let has_node = |group: &ReplicaGroupId| {
+        simulation.membership.place_replicas(&owner, *group, &|_| false).contains(&node)
+    };
+    for group in Vec::from_iter((1..).map(ReplicaGroupId::from_group).filter(has_node).take(6)) {
         let id = simulation.merge_directories()?.find_shard_id(&owner, &[]).expect("lab 0 has a shard");
         simulation.change_group(id, group);
         for _ in 0..6 {
@@ -126,12 +127,12 @@ impl Simulation {
     pub fn change_random_group(&mut self) -> CheckResult {
         let shards = Vec::from_iter(list_groups(self)?.into_values().flatten());
         let id = shards.choose(&mut self.rng).expect("lab 0 has a shard").id;
-        let group = Slot::from_group(self.rng.random_range(0..8));
+        let group = ReplicaGroupId::from_group(self.rng.random_range(0..8));
         self.change_group(id, group);
         Ok(())
     }
 
-    fn change_group(&mut self, id: ShardId, group: Slot) {
+    fn change_group(&mut self, id: ShardId, group: ReplicaGroupId) {
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.core.request_group_change(&id, group);
         }

@@ -258,7 +258,9 @@ impl Ledger {
         // A compaction that did not fit may fit once a checkpoint has released later garbage.
         let prefers_checkpoint =
             std::mem::take(&mut self.background.has_compaction_failed) && self.is_checkpoint_due();
-        if !prefers_checkpoint && let Some(compaction) = self.log.start_compaction(self.has_ample_space()) {
+        if !prefers_checkpoint
+            && let Some(compaction) = self.log.start_compaction(self.exceeds_free_space_threshold())
+        {
             return Some(Task::Compaction(compaction));
         }
         self.is_checkpoint_due().then(|| {
@@ -306,10 +308,10 @@ impl Ledger {
 
     /// Returns whether disk bandwidth is scarcer than space, so that reclaiming should wait.
     fn is_busy(&self) -> bool {
-        self.background.uptime < self.background.busy_until && self.has_ample_space()
+        self.background.uptime < self.background.busy_until && self.exceeds_free_space_threshold()
     }
 
-    fn has_ample_space(&self) -> bool {
+    fn exceeds_free_space_threshold(&self) -> bool {
         self.has_space(self.disk_bytes() / 2)
     }
 

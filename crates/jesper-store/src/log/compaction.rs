@@ -34,11 +34,14 @@ pub struct Compaction {
 
 impl SegmentLog {
     /// Starts to compact the segment with the most garbage, if any segment needs it.
-    pub fn start_compaction(&mut self, has_ample_space: bool) -> Option<Compaction> {
-        if self.last_empty_search.is_some_and(|had_ample_space| has_ample_space || !had_ample_space) {
+    pub fn start_compaction(&mut self, exceeds_free_space_threshold: bool) -> Option<Compaction> {
+        if self
+            .last_empty_search
+            .is_some_and(|had_ample_space| exceeds_free_space_threshold || !had_ample_space)
+        {
             return None;
         }
-        let source_indexes = self.select_sources(has_ample_space)?;
+        let source_indexes = self.select_sources(exceeds_free_space_threshold)?;
         let sources = &self.segments[source_indexes.clone()];
         let mut remaining: Vec<Extent> = sources.iter().flat_map(Segment::list_live_extents).collect();
         let mut extents = remaining.clone();
@@ -80,10 +83,11 @@ impl SegmentLog {
         }
     }
 
-    fn select_sources(&mut self, has_ample_space: bool) -> Option<Range<usize>> {
+    fn select_sources(&mut self, exceeds_free_space_threshold: bool) -> Option<Range<usize>> {
         let negligible_bytes = self.config.segment_bytes / NEGLIGIBLE_SIZE_DIVISOR;
         let garbage_bytes: u64 = self.segments.iter().map(Segment::get_reclaimable_bytes).sum();
-        let is_tolerated = has_ample_space || garbage_bytes < self.config.tolerated_garbage_bytes;
+        let is_tolerated =
+            exceeds_free_space_threshold || garbage_bytes < self.config.tolerated_garbage_bytes;
         let max_ratio =
             if is_tolerated { CHEAP_LIVE_BYTES_PER_GARBAGE_BYTE } else { MAX_LIVE_BYTES_PER_GARBAGE_BYTE };
         let needs_compaction = |segment: &Segment| {
@@ -95,7 +99,8 @@ impl SegmentLog {
             self.seal_active_segment();
         }
         let sealed = &self.segments[..self.segments.len() - usize::from(self.active_file.is_some())];
-        self.last_empty_search = (!self.segments.iter().any(needs_compaction)).then_some(has_ample_space);
+        self.last_empty_search =
+            (!self.segments.iter().any(needs_compaction)).then_some(exceeds_free_space_threshold);
         let candidates = sealed.iter().enumerate().filter(|(_, segment)| needs_compaction(segment));
         let (index, selected) = candidates.max_by_key(|(_, segment)| {
             (Reverse(segment.failed_copy_count), segment.purged_location.is_some(), segment.garbage_bytes)

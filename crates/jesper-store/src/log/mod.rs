@@ -57,7 +57,7 @@ pub struct SegmentLog {
     active_file: Option<append::ActiveFile>,
     /// Seals the last segment when `writing` is durable.
     is_seal_requested: bool,
-    /// The `has_ample_space` of a search that found no segment to compact, until more garbage is released.
+    /// The `exceeds_free_space_threshold` of a search that found no segment to compact, until more garbage is released.
     last_empty_search: Option<bool>,
     /// The first positions of the segments whose garbage has grown since their holes were punched.
     unpunched_starts: BTreeSet<u64>,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use jesper_store::{CommitError, Ledger};
 use jesper_types::{
     CertifiedHead, Commit, CommitBody, Descriptor, Head, Key, KeyRange, LabId, Member, Mutation, NodeId,
-    Operation, PublicKey, Receipt, ShardId, Signature, Signed, Slot, Term,
+    Operation, PublicKey, Receipt, ReplicaGroupId, ShardId, Signature, Signed, Term,
 };
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -16,7 +16,7 @@ const MEMBER: Member =
     Member { node: NodeId { lab: LabId([1; 16]), key: PublicKey([2; 32]) }, incarnation: 0 };
 
 pub fn create_descriptor(slot_id: u64, range: KeyRange) -> Descriptor {
-    let slot = Slot { id: slot_id, depth: 0 };
+    let slot = ReplicaGroupId { id: slot_id, depth: 0 };
     Descriptor { owner: MEMBER.node.lab, range, slot, replicas: [MEMBER; 5], origin: None }
 }
 

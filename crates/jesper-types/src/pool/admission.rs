@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::NodeList;
 use crate::{
-    Descriptor, KeyRange, LabId, Member, NodeId, PoolId, REPLICA_COUNT, SecretKey, Signable, Signature, Slot,
+    Descriptor, KeyRange, LabId, Member, NodeId, PoolId, REPLICA_COUNT, ReplicaGroupId, SecretKey, Signable,
+    Signature,
 };
 
 /// The terms on which a lab enters the pool, as a founder or later.
@@ -93,7 +94,7 @@ impl Admission {
         Descriptor {
             owner: self.lab.compute_lab_id(),
             range: KeyRange::full(),
-            slot: Slot::default(),
+            slot: ReplicaGroupId::default(),
             replicas: std::array::from_fn(|index| Member {
                 node: self.first_replicas[index],
                 incarnation: incarnations[index],

@@ -13,7 +13,7 @@ use super::{
     Admission, ConfigError, FileMode, FounderSites, LabSites, Limits, MembershipError, NodeList, SiteCaps,
     TierTable, compute_default_weight_cap, write_toml,
 };
-use crate::{PoolId, REPLICA_COUNT, Slot, hash_object};
+use crate::{PoolId, REPLICA_COUNT, ReplicaGroupId, hash_object};
 
 /// A shard needs its owner and five other labs.
 pub const MIN_LAB_COUNT: usize = REPLICA_COUNT + 1;
@@ -80,7 +80,7 @@ impl PoolConfig {
                     candidates.iter().copied(),
                     &sites.relaxed_caps,
                     (&owner.lab, owner.site),
-                    Slot::default(),
+                    ReplicaGroupId::default(),
                     &|_| false,
                 );
                 let first_replicas = Vec::from_iter(replicas.iter().map(|nodes| nodes[0]))

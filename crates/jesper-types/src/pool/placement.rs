@@ -4,7 +4,7 @@
 //! is libm's software implementation, so every platform computes the same order.
 
 use super::{Lab, Membership, NodeEntry, SiteCaps, sites::SiteCounter};
-use crate::{Descriptor, Hash, LabId, NodeId, PoolId, REPLICA_COUNT, Slot, hash_object};
+use crate::{Descriptor, Hash, LabId, NodeId, PoolId, REPLICA_COUNT, ReplicaGroupId, hash_object};
 
 /// A lab may hold a replica on any of this many nodes, which lets it balance them.
 const CANDIDATES_PER_LAB: usize = 2;
@@ -19,7 +19,7 @@ impl Membership {
     pub fn place_replicas(
         &self,
         owner: &LabId,
-        slot: Slot,
+        slot: ReplicaGroupId,
         is_excluded: &dyn Fn(&NodeId) -> bool,
     ) -> Vec<NodeId> {
         self.list_replica_candidates(owner, slot, is_excluded).iter().map(|nodes| nodes[0]).collect()
@@ -29,7 +29,7 @@ impl Membership {
     pub fn list_replica_candidates(
         &self,
         owner: &LabId,
-        slot: Slot,
+        slot: ReplicaGroupId,
         is_excluded: &dyn Fn(&NodeId) -> bool,
     ) -> Vec<Vec<NodeId>> {
         self.select_replicas((owner, self.get_site(owner)), slot, is_excluded)
@@ -40,7 +40,7 @@ impl Membership {
     pub fn list_repair_candidates(
         &self,
         owner: &LabId,
-        slot: Slot,
+        slot: ReplicaGroupId,
         is_excluded: &dyn Fn(&NodeId) -> bool,
     ) -> Vec<Vec<NodeId>> {
         let mut labs = self.list_replica_candidates(owner, slot, is_excluded);
@@ -56,7 +56,7 @@ impl Membership {
     pub(super) fn select_replicas(
         &self,
         owner_with_site: (&LabId, Option<&str>),
-        slot: Slot,
+        slot: ReplicaGroupId,
         is_excluded: &dyn Fn(&NodeId) -> bool,
     ) -> Vec<Vec<NodeId>> {
         let candidates = self.list_labs().map(Candidate::from);
@@ -112,7 +112,7 @@ pub(super) fn select_replicas<'a>(
     candidates: impl Iterator<Item = Candidate<'a>>,
     site_caps: &SiteCaps,
     (owner, owner_site): (&LabId, Option<&str>),
-    slot: Slot,
+    slot: ReplicaGroupId,
     is_excluded: &dyn Fn(&NodeId) -> bool,
 ) -> Vec<Vec<NodeId>> {
     let seed = compute_seed(pool, owner, slot.id);

@@ -294,7 +294,9 @@ fn a_cancellation_needs_the_read_permission() {
 }
 
 fn place_slots(membership: &Membership, owner: &LabId, slot_count: u64) -> Vec<Vec<NodeId>> {
-    (0..slot_count).map(|id| membership.place_replicas(owner, Slot { id, depth: 0 }, &|_| false)).collect()
+    (0..slot_count)
+        .map(|id| membership.place_replicas(owner, ReplicaGroupId { id, depth: 0 }, &|_| false))
+        .collect()
 }
 
 #[test]
@@ -316,8 +318,9 @@ fn placement_skips_a_lab_only_if_its_first_three_nodes_are_excluded_and_another_
     for (lab_count, expects_skip) in [(7, true), (6, false)] {
         let pool = GeneratedPool::new(3, &vec![20; lab_count], PoolSettings::default());
         let place_replicas = |excluded: &[NodeId]| {
-            pool.membership
-                .place_replicas(&pool.labs[0].id, Slot::from_group(1), &|node| excluded.contains(node))
+            pool.membership.place_replicas(&pool.labs[0].id, ReplicaGroupId::from_group(1), &|node| {
+                excluded.contains(node)
+            })
         };
         let (placed, mut excluded) = (place_replicas(&[]), Vec::new());
         let find_replica =

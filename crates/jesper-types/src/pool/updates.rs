@@ -9,7 +9,9 @@ use super::{
     Admission, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
     SponsorCertificate, compute_default_weight_cap, validate_name,
 };
-use crate::{Hash, Incarnation, LabId, Signature, Signed, Slot, Verifier, VerifyError, hash_object};
+use crate::{
+    Hash, Incarnation, LabId, ReplicaGroupId, Signature, Signed, Verifier, VerifyError, hash_object,
+};
 
 /// A node ends its response to a membership request with the update that reaches this size.
 pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
@@ -189,7 +191,7 @@ impl Membership {
         if !list.nodes.iter().any(|node| node.is_active()) {
             return Err(MembershipError::NoActiveNode(list.name));
         }
-        let labs = self.select_replicas((&id, site), Slot::default(), &|_| false);
+        let labs = self.select_replicas((&id, site), ReplicaGroupId::default(), &|_| false);
         let replicas = Vec::from_iter(labs.iter().map(|nodes| nodes[0]));
         let first_replicas =
             replicas.try_into().map_err(|found: Vec<_>| MembershipError::TooFewLabs(found.len() + 1))?;

@@ -14,7 +14,7 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         let pool = GeneratedPool::new(1, &[1; 7], PoolSettings::default());
-        let shard = Directory::new(&pool.membership).find_shard(&pool.labs[0].id, b"").unwrap().clone();
+        let shard = ShardRegistry::new(&pool.membership).find_shard(&pool.labs[0].id, b"").unwrap().clone();
         Self { verifier: Verifier::new(pool.config.id), pool, shard }
     }
 

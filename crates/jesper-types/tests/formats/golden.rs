@@ -54,7 +54,7 @@ fn create_descriptor() -> (Descriptor, String) {
     let descriptor = Descriptor {
         owner: LabId([0xc1; 16]),
         range: KeyRange { start: b"a".into(), end: Some(b"b".into()) },
-        slot: Slot { id: 8, depth: 9 },
+        slot: ReplicaGroupId { id: 8, depth: 9 },
         replicas: [MEMBER; 5],
         origin: Some(Origin { parent: ShardId([0xc2; 32]), counter: COUNTER, tree_root: [0xc3; 32] }),
     };

@@ -36,7 +36,7 @@ fn add_witnessed_split(
     let signers = fixture.pool.labs[1..].iter().map(|lab| &lab.node_keys[0]);
     let witnesses =
         signers.zip(witnesses).map(|(key, witness)| key.sign(&fixture.pool.config.id, witness)).collect();
-    Directory::new(membership).add_succession(
+    ShardRegistry::new(membership).add_succession(
         &Arc::new(Succession { seal, certificate, witnesses }),
         membership,
         &fixture.verifier,

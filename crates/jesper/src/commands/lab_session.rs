@@ -147,7 +147,7 @@ impl LabSession<'_> {
             if should_lock {
                 publisher = self.lock.acquire(publisher).await?;
             }
-            let survey = publisher.survey_lab(&known, false).await?;
+            let survey = publisher.query_lab_membership(&known, false).await?;
             self.apply_survey(survey)?;
             self.unjoined_pool = None;
         }
@@ -160,7 +160,7 @@ impl LabSession<'_> {
             return Ok(());
         }
         let known = self.lab.get_membership()?;
-        let survey = self.create_publisher(known).survey_lab(known, true).await?;
+        let survey = self.create_publisher(known).query_lab_membership(known, true).await?;
         require_lab_count(survey.count_responding_labs(), known.compute_lab_quorum(), "respond")?;
         require_own_nodes(&survey, self.lab.list())
     }
@@ -270,7 +270,7 @@ impl LabSession<'_> {
             }
             if is_ring_complete {
                 publication.publish_file().await?;
-                self.apply_survey(publisher.survey_lab(&known, false).await?)?;
+                self.apply_survey(publisher.query_lab_membership(&known, false).await?)?;
                 if !self.get_published_lab()?.needs_new_key_ring() {
                     return Ok(());
                 }

@@ -300,7 +300,7 @@ async fn publish_decision(
     let (mut checked_labs, mut attempt_count) = (None, 0);
     let (publisher, mut voters) = loop {
         let publisher = lock.acquire(publisher.clone()).await?;
-        let survey = publisher.survey_lab(&known, false).await?;
+        let survey = publisher.query_lab_membership(&known, false).await?;
         known = survey.membership.clone();
         if !overrides.without_quorum {
             require_lab_count(survey.count_responding_labs(), known.compute_lab_quorum(), "respond").context(

@@ -44,7 +44,7 @@ impl<'a> Publication<'a> {
     pub async fn publish_rotation(&self) -> Result<LabSurvey> {
         let (predicate, updates) = ("hold the new root key", vec![self.file.to_list_update()]);
         require_quorum(&self.publisher.publish_reserved_updates(updates).await, predicate)?;
-        let survey = self.publisher.survey_lab(self.known, true).await?;
+        let survey = self.publisher.query_lab_membership(self.known, true).await?;
         require_lab_count(
             survey.count_rotated_labs(&self.file.lab),
             self.known.compute_lab_quorum(),
@@ -127,7 +127,7 @@ pub async fn publish_lab_file(
     }
     publication.publish_file().await.context("the publication is incomplete; repeat it")?;
     if !is_self_revoking {
-        let survey = publisher.survey_lab(&survey.membership, false).await?;
+        let survey = publisher.query_lab_membership(&survey.membership, false).await?;
         client.refresh_membership().await?;
         ensure!(
             !survey.get_lab().is_some_and(Lab::needs_new_key_ring),
@@ -144,7 +144,7 @@ async fn survey_file(
     file: &LabFile,
     is_forced: bool,
 ) -> Result<LabSurvey> {
-    let survey = publisher.survey_lab(&client.get_membership(), false).await?;
+    let survey = publisher.query_lab_membership(&client.get_membership(), false).await?;
     let published = survey.get_lab().ok_or(MembershipError::UnknownLab(file.lab.compute_lab_id()))?;
     ensure!(
         !file.is_outdated(published),
@@ -180,7 +180,7 @@ async fn reserve_file_version(publisher: &Publisher, file: &LabFile, survey: &La
 pub async fn check_rotation(publisher: &Publisher, known: &Membership, list: &NodeList) -> Result<()> {
     let published = known.get_lab(&list.compute_lab_id()).map(Lab::get_current_list);
     if published.is_some_and(|published| published.get_root_key() != list.get_root_key()) {
-        require_own_nodes(&publisher.survey_lab(known, true).await?, list)?;
+        require_own_nodes(&publisher.query_lab_membership(known, true).await?, list)?;
     }
     Ok(())
 }

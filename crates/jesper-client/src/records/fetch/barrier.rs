@@ -7,7 +7,7 @@ use jesper_types::{
 };
 
 use super::Fetch;
-use crate::{Answer, Environment, Violation, records::exchange::Exchange};
+use crate::{Environment, NodeOutcome, Violation, records::exchange::Exchange};
 
 impl<E: Environment> Fetch<'_, E> {
     pub(super) fn needs_barrier(&self, voter_index: usize) -> bool {
@@ -33,7 +33,7 @@ impl<E: Environment> Fetch<'_, E> {
         &mut self,
         voter_index: usize,
         proof: &BarrierProof,
-    ) -> Result<Freshness, Answer> {
+    ) -> Result<Freshness, NodeOutcome> {
         let Exchange { client, route, .. } = self.exchange;
         let nonce = self.barrier_nonce.ok_or(Violation::UnexpectedResponse)?;
         if is_enforced(Rule::VerifyBarrierNonce) {

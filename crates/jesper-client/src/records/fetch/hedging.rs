@@ -7,7 +7,7 @@ use jesper_types::{Counter, REPLICA_COUNT, Timestamp, wire::Response};
 
 use super::{CallState, Fetch, Purpose};
 use crate::{
-    Answer,
+    NodeOutcome,
     records::{Environment, exchange::Call, health::NodeHealth},
 };
 
@@ -36,7 +36,7 @@ impl<E: Environment> Fetch<'_, E> {
     }
 
     /// A probe's vote counts, but its failure does not affect the read.
-    pub(super) fn handle_probe_reply(&mut self, call: &Call<Purpose>, result: Result<Response, Answer>) {
+    pub(super) fn handle_probe_reply(&mut self, call: &Call<Purpose>, result: Result<Response, NodeOutcome>) {
         let (index, now) = (call.purpose.voter_index, self.exchange.now);
         let has_voted =
             matches!(result, Ok(Response::Freshness(vote)) if self.voters[index].record_vote(vote).is_ok());

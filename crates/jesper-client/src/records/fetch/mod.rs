@@ -24,7 +24,7 @@ use super::{
     health::{NodeHealth, estimate_hedge_delay, order_replicas},
     view::Route,
 };
-use crate::{Answer, Error, Result};
+use crate::{Error, NodeOutcome, Result};
 
 impl<E: Environment> RecordClient<E> {
     /// Returns a verified page, or `None` if the shard has successors. Transfers postpone `deadline`.
@@ -91,7 +91,7 @@ struct Fetch<'a, E: Environment> {
 struct Voter {
     member: Member,
     vote: Option<Freshness>,
-    failure: Option<Answer>,
+    failure: Option<NodeOutcome>,
     failure_count: u32,
     /// `Timestamp::MAX` after a failure that a retry cannot cure.
     retry_at: Timestamp,
@@ -190,9 +190,9 @@ impl Voter {
     }
 
     /// Keeps the member's lowest vote: each one was cast after the read started.
-    fn record_vote(&mut self, vote: Freshness) -> Result<(), Answer> {
+    fn record_vote(&mut self, vote: Freshness) -> Result<(), NodeOutcome> {
         if vote.incarnation != self.member.incarnation {
-            return Err(Answer::Refused(Refusal::Unavailable("the node has replaced its disk".into())));
+            return Err(NodeOutcome::Refused(Refusal::Unavailable("the node has replaced its disk".into())));
         }
         if self.vote.is_none_or(|earlier| vote.counter < earlier.counter) {
             self.vote = Some(vote);

@@ -7,7 +7,7 @@ use jesper_types::{
 
 use super::{Fetch, Purpose, Voter};
 use crate::{
-    Answer, Answers, Environment, Error, ProvedPage, Result, Violation,
+    Environment, Error, NodeOutcome, NodeOutcomes, ProvedPage, Result, Violation,
     records::exchange::{Call, Exchange},
 };
 
@@ -20,15 +20,15 @@ impl<E: Environment> Fetch<'_, E> {
     pub(super) async fn handle_reply(
         &mut self,
         call: &Call<Purpose>,
-        result: Result<Response, Answer>,
-    ) -> Result<(), Answer> {
+        result: Result<Response, NodeOutcome>,
+    ) -> Result<(), NodeOutcome> {
         let Purpose { voter_index, min_counter, .. } = call.purpose;
         let vote = match (result?, min_counter) {
             (Response::Freshness(vote), None) if !self.needs_barrier(voter_index) => Some(vote),
             (Response::ReadBarrier(proof), None) if self.needs_barrier(voter_index) => {
                 let result = Box::pin(self.verify_barrier(voter_index, &proof)).await;
-                let vote =
-                    result.inspect_err(|answer| self.exchange.investigate_answer(call.node, answer))?;
+                let vote = result
+                    .inspect_err(|answer| self.exchange.refresh_routing_after_failure(call.node, answer))?;
                 // Its latency is no round trip, and its vote has no hint of the load.
                 self.get_health(voter_index).record_success();
                 return self.voters[voter_index].record_vote(vote);
@@ -36,8 +36,8 @@ impl<E: Environment> Fetch<'_, E> {
             (Response::Page(page), Some(min_counter)) => {
                 let vote = page.freshness;
                 let result = self.verify_page(*page, min_counter).await;
-                let page =
-                    result.inspect_err(|answer| self.exchange.investigate_answer(call.node, answer))?;
+                let page = result
+                    .inspect_err(|answer| self.exchange.refresh_routing_after_failure(call.node, answer))?;
                 if self.page.as_ref().is_none_or(|best| best.head.head.counter < page.head.head.counter) {
                     self.page = Some(page);
                 }
@@ -50,7 +50,7 @@ impl<E: Environment> Fetch<'_, E> {
         vote.map_or(Ok(()), |vote| self.voters[voter_index].record_vote(vote))
     }
 
-    async fn verify_page(&mut self, page: Page, min_counter: Counter) -> Result<ProvedPage, Answer> {
+    async fn verify_page(&mut self, page: Page, min_counter: Counter) -> Result<ProvedPage, NodeOutcome> {
         let Exchange { client, route, .. } = self.exchange;
         let head = match &page.head {
             Some(certified) => client.verify_head(route, certified).await?,
@@ -82,9 +82,9 @@ impl<E: Environment> Fetch<'_, E> {
     }
 
     /// Records `answer`, and fails if the read can no longer succeed.
-    pub(super) fn handle_failure(&mut self, voter_index: usize, answer: Answer) -> Result<()> {
+    pub(super) fn handle_failure(&mut self, voter_index: usize, answer: NodeOutcome) -> Result<()> {
         let is_violation =
-            matches!(&answer, Answer::Invalid(violation) if !violation.needs_membership_refresh());
+            matches!(&answer, NodeOutcome::Invalid(violation) if !violation.needs_membership_refresh());
         if is_violation {
             self.get_health(voter_index).record_violation(self.exchange.now);
         } else if !blames_caller_or_owner(&answer) {
@@ -110,11 +110,11 @@ impl<E: Environment> Fetch<'_, E> {
         let is_credible = self.voters.iter().filter(is_denial).count() >= CREDIBLE_REFUSAL_COUNT
             || self.voters[..REPLICA_COUNT].iter().filter(is_fork).count() >= STOPPED_REPLICA_COUNT;
         let cannot_serve = |voter: &Voter| {
-            voter.retry_at == Timestamp::MAX || matches!(voter.failure, Some(Answer::MissingValue))
+            voter.retry_at == Timestamp::MAX || matches!(voter.failure, Some(NodeOutcome::MissingValue))
         };
         if is_credible
             && self.find_active_fork().is_none()
-            && let Some(Answer::Refused(refusal)) = &self.voters[voter_index].failure
+            && let Some(NodeOutcome::Refused(refusal)) = &self.voters[voter_index].failure
             && let Some(error) = Error::from_final_refusal(refusal)
         {
             return Err(error);
@@ -144,8 +144,9 @@ impl<E: Environment> Fetch<'_, E> {
     }
 
     fn detect_outage(&mut self) {
-        let is_down =
-            |voter: &&Voter| voter.vote.is_none() && matches!(voter.failure, Some(Answer::Unreachable(_)));
+        let is_down = |voter: &&Voter| {
+            voter.vote.is_none() && matches!(voter.failure, Some(NodeOutcome::Unreachable(_)))
+        };
         if self.request.needs_quorum
             && self.voters.iter().filter(is_down).count() > REPLICA_COUNT + 1 - QUORUM_SIZE
         {
@@ -173,7 +174,7 @@ impl<E: Environment> Fetch<'_, E> {
     }
 
     fn get_active_fork<'a>(&self, voter: &'a Voter) -> Option<&'a Evidence> {
-        let Some(Answer::Refused(Refusal::Forked(evidence))) = &voter.failure else { return None };
+        let Some(NodeOutcome::Refused(Refusal::Forked(evidence))) = &voter.failure else { return None };
         // A replica refuses all its waiting reads when it learns of a fork, also those that a retry serves.
         (!self.request.ignores_fork && self.exchange.route.is_stopped_by(evidence)).then_some(evidence)
     }
@@ -185,17 +186,17 @@ impl<E: Environment> Fetch<'_, E> {
         }
     }
 
-    fn list_answers(&self) -> Answers {
+    fn list_answers(&self) -> NodeOutcomes {
         let is_newer =
             |vote: &Freshness| self.page.as_ref().is_some_and(|page| vote.counter > page.head.head.counter);
         let answers = self.voters.iter().enumerate().filter_map(|(index, voter)| {
             let answer = match (&voter.failure, voter.vote) {
                 (Some(answer), _) => answer.clone(),
                 (None, Some(vote)) if is_newer(&vote) => {
-                    Answer::NewerCommit { sequence: vote.counter.sequence }
+                    NodeOutcome::NewerCommit { sequence: vote.counter.sequence }
                 }
-                (None, Some(_)) => Answer::Voted,
-                (None, None) => self.list_calls_to(index).next().map(|_| Answer::NoReply)?,
+                (None, Some(_)) => NodeOutcome::Voted,
+                (None, None) => self.list_calls_to(index).next().map(|_| NodeOutcome::NoReply)?,
             };
             Some((voter.member.node, answer))
         });
@@ -203,10 +204,10 @@ impl<E: Environment> Fetch<'_, E> {
     }
 }
 
-fn blames_caller(answer: &Answer) -> bool {
-    matches!(answer, Answer::Refused(Refusal::PermissionDenied(_) | Refusal::Invalid(_)))
+fn blames_caller(answer: &NodeOutcome) -> bool {
+    matches!(answer, NodeOutcome::Refused(Refusal::PermissionDenied(_) | Refusal::Invalid(_)))
 }
 
-fn blames_caller_or_owner(answer: &Answer) -> bool {
-    blames_caller(answer) || matches!(answer, Answer::Refused(Refusal::Forked(_)))
+fn blames_caller_or_owner(answer: &NodeOutcome) -> bool {
+    blames_caller(answer) || matches!(answer, NodeOutcome::Refused(Refusal::Forked(_)))
 }

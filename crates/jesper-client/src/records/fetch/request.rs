@@ -7,7 +7,7 @@ use jesper_types::{
 };
 
 use crate::{
-    Answer, Environment, ProvedPage,
+    Environment, NodeOutcome, ProvedPage,
     records::{health::LatencyEstimate, page::Layout, view::PoolView},
 };
 
@@ -80,11 +80,11 @@ impl PageRequest<'_> {
     }
 
     /// Ends `page` before its first missing value. Fails if it would then make no progress.
-    pub(super) fn require_values(&self, mut page: ProvedPage) -> Result<ProvedPage, Answer> {
+    pub(super) fn require_values(&self, mut page: ProvedPage) -> Result<ProvedPage, NodeOutcome> {
         let lacks_value = |record: &Record| record.header.is_live && record.value.is_none();
         match self.content {
             Content::Values => match page.records.iter().position(lacks_value) {
-                Some(0) => return Err(Answer::MissingValue),
+                Some(0) => return Err(NodeOutcome::MissingValue),
                 Some(index) => page.truncate_at(index),
                 None => {}
             },
@@ -92,7 +92,7 @@ impl PageRequest<'_> {
                 let is_removed = start.is_none()
                     && page.get_latest().is_some_and(|latest| latest.header.is_removed(min_version));
                 if !is_removed && page.find_version(min_version).is_some_and(lacks_value) {
-                    return Err(Answer::MissingValue);
+                    return Err(NodeOutcome::MissingValue);
                 }
             }
             _ => {}

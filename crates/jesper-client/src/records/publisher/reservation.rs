@@ -7,7 +7,7 @@ use jesper_types::{LabId, MembershipUpdate, RESERVED_VERSION_STEP};
 
 use super::lock::list_accepting_nodes;
 use super::{NodeResult, Publisher, count_voting_labs};
-use crate::Answer;
+use crate::NodeOutcome;
 
 /// Bounds how many versions a command skips for the reservation that a single lab reports.
 const MAX_SKIPPED_VERSIONS: u64 = 1000 * RESERVED_VERSION_STEP;
@@ -66,7 +66,7 @@ impl Publisher {
                     }
                 }
                 Ok(Response::LockConflict) => is_outdated = true,
-                Err(Answer::Refused(Refusal::Invalid(reason))) => refusal = Some(reason),
+                Err(NodeOutcome::Refused(Refusal::Invalid(reason))) => refusal = Some(reason),
                 _ => {}
             }
         }

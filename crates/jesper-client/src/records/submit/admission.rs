@@ -4,7 +4,7 @@ use jesper_types::Timestamp;
 
 use super::Submission;
 use crate::records::{Environment, SavedWrite, exchange::Exchange, window::WaitError};
-use crate::{Answer, Result};
+use crate::{NodeOutcome, Result};
 
 /// Values of this size also count against their writer's window.
 pub(super) const LARGE_VALUE_BYTES: u64 = 32 << 10;
@@ -30,7 +30,7 @@ impl<E: Environment> Submission<'_, E> {
             *permit = match window.acquire_permit(client.environment(), deadline, is_cancelled).await {
                 Ok(permit) => Some(permit),
                 Err(WaitError::Cancelled) => return Ok(None),
-                Err(WaitError::Shed) => return Err(self.create_error_with(Answer::Backlogged)),
+                Err(WaitError::Shed) => return Err(self.create_error_with(NodeOutcome::Backlogged)),
                 Err(WaitError::Deadline) => return Err(self.create_error()),
             };
         }

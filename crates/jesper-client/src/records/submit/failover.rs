@@ -12,7 +12,7 @@ use jesper_types::{
 
 use super::{Purpose, Submission, admission::LARGE_VALUE_BYTES};
 use crate::{
-    Answer,
+    NodeOutcome,
     records::{Environment, liveness::PROBE_TIMEOUT_US},
 };
 
@@ -191,7 +191,7 @@ impl<E: Environment> Submission<'_, E> {
         let failure = self.attempts.find_failure(node);
         self.is_silent(node)
             || probed_at.is_some_and(|time| time + self.scale_timeout(PROBE_TIMEOUT_US) <= self.exchange.now)
-            || failure.is_some_and(|failure| matches!(failure.answer, Answer::Unreachable(_)))
+            || failure.is_some_and(|failure| matches!(failure.answer, NodeOutcome::Unreachable(_)))
     }
 
     fn has_declined_takeover(&self, node: NodeId) -> bool {
@@ -204,8 +204,9 @@ impl<E: Environment> Submission<'_, E> {
         !self.has_declined_takeover(node)
             && !self.is_unreachable(node)
             && self.get_send_time(node, Purpose::Attempt).is_none()
-            && failure
-                .is_none_or(|failure| matches!(failure.answer, Answer::Refused(Refusal::NotWriter { .. })))
+            && failure.is_none_or(|failure| {
+                matches!(failure.answer, NodeOutcome::Refused(Refusal::NotWriter { .. }))
+            })
     }
 
     fn scale_timeout(&self, timeout: u64) -> u64 {

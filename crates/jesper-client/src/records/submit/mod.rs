@@ -27,7 +27,7 @@ use super::{
     window::Permit,
     write::require_receipts,
 };
-use crate::{Answer, Answers, Error, Result, Violation};
+use crate::{Error, NodeOutcome, NodeOutcomes, Result, Violation};
 
 /// A node is not probed for this time after it refused a write for overload. Its silence then means a long iteration,
 /// and a failover would add to the load.
@@ -50,7 +50,7 @@ pub(super) struct Attempts {
 
 struct Failure {
     node: NodeId,
-    answer: Answer,
+    answer: NodeOutcome,
     count: u32,
     retry_at: Timestamp,
 }
@@ -143,14 +143,14 @@ impl<'a, E: Environment> Submission<'a, E> {
             };
             let waiting_since = self.exchange.now;
             let event = self.exchange.wait_for_event(self.limit_wake_time(wake_at)).await;
-            if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {
+            if let Event::Reply(call, Ok(_) | Err(NodeOutcome::Refused(_))) = &event {
                 let health = self.exchange.client.view().get_health(call.node);
                 health.write_liveness.record_reply(self.exchange.now);
             }
             let (node, result) = match event {
                 Event::Reply(call, result) if call.purpose == Purpose::Attempt => (call.node, result),
                 Event::Reply(call, result) => {
-                    if matches!(result, Err(Answer::Unreachable(_))) && self.target == Some(call.node) {
+                    if matches!(result, Err(NodeOutcome::Unreachable(_))) && self.target == Some(call.node) {
                         self.select_next_target();
                     }
                     continue;
@@ -218,7 +218,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         &mut self,
         node: NodeId,
         response: Response,
-    ) -> Result<Result<SavedWrite, Answer>> {
+    ) -> Result<Result<SavedWrite, NodeOutcome>> {
         let Exchange { client, route, deadline, now, .. } = self.exchange;
         self.pool_permit = None;
         let saved = match response {
@@ -242,16 +242,16 @@ impl<'a, E: Environment> Submission<'a, E> {
                         .iter()
                         .any(|call| (call.node, call.purpose) == (node, Purpose::Attempt))
                 {
-                    return Ok(Err(Answer::Refused(Refusal::OutcomeUnknown(message.clone()))));
+                    return Ok(Err(NodeOutcome::Refused(Refusal::OutcomeUnknown(message.clone()))));
                 }
                 return if self.has_open_attempt() { result.map_err(mark_outcome_unknown) } else { result };
             }
             _ => return Ok(Err(Violation::UnexpectedResponse.into())),
         };
-        let head = match client.verify_saved(route, self.request, &saved).await.map_err(Answer::from) {
+        let head = match client.verify_saved(route, self.request, &saved).await.map_err(NodeOutcome::from) {
             Ok(head) => head,
             Err(answer) => {
-                self.exchange.investigate_answer(node, &answer);
+                self.exchange.refresh_routing_after_failure(node, &answer);
                 return Ok(Err(answer));
             }
         };
@@ -269,15 +269,15 @@ impl<'a, E: Environment> Submission<'a, E> {
     }
 
     /// Records `answer` and selects the next attempt, or fails if no retry can succeed.
-    fn handle_failure(&mut self, node: NodeId, answer: Answer) -> Result<()> {
+    fn handle_failure(&mut self, node: NodeId, answer: NodeOutcome) -> Result<()> {
         self.attempts.has_lost_attempt |= match &answer {
-            Answer::Unreachable(error) => !error.is_unsent,
-            Answer::Refused(refusal) => matches!(refusal, Refusal::OutcomeUnknown(_)),
-            _ => matches!(answer, Answer::Invalid(_)),
+            NodeOutcome::Unreachable(error) => !error.is_unsent,
+            NodeOutcome::Refused(refusal) => matches!(refusal, Refusal::OutcomeUnknown(_)),
+            _ => matches!(answer, NodeOutcome::Invalid(_)),
         };
         let count = self.attempts.find_failure(node).map_or(0, |failure| failure.count);
         let hint = match answer {
-            Answer::Refused(Refusal::NotWriter { hint }) => {
+            NodeOutcome::Refused(Refusal::NotWriter { hint }) => {
                 hint.filter(|hint| hint.lab == node.lab && *hint != node)
             }
             _ => None,
@@ -299,22 +299,25 @@ impl<'a, E: Environment> Submission<'a, E> {
         // One unreachable node only starts a failover.
         if matches!(
             (&answer, count),
-            (Answer::Refused(Refusal::Unavailable(_) | Refusal::DiskFull), _) | (Answer::Unreachable(_), 1..)
+            (NodeOutcome::Refused(Refusal::Unavailable(_) | Refusal::DiskFull), _)
+                | (NodeOutcome::Unreachable(_), 1..)
         ) {
-            let answers = self.list_answers(Answer::NoReply);
+            let answers = self.list_answers(NodeOutcome::NoReply);
             self.outage = Some(self.exchange.route.write_breaker.record_failure(self.exchange.now, answers));
         }
 
-        if let Answer::Refused(refusal) = &answer
+        if let NodeOutcome::Refused(refusal) = &answer
             && let Some(error) = Error::from_final_refusal(refusal)
         {
             return Err(if self.has_open_attempt() { self.create_error() } else { error });
         }
         match answer {
-            Answer::Refused(Refusal::Forked(evidence)) if self.exchange.route.is_stopped_by(&evidence) => {
+            NodeOutcome::Refused(Refusal::Forked(evidence))
+                if self.exchange.route.is_stopped_by(&evidence) =>
+            {
                 return Err(Error::Forked(evidence));
             }
-            Answer::Refused(Refusal::Overloaded { .. }) => {
+            NodeOutcome::Refused(Refusal::Overloaded { .. }) => {
                 self.is_refused_for_overload = true;
                 let health = self.exchange.client.view().get_health(node);
                 health.overloaded_until.store(self.exchange.now + OVERLOAD_DURATION_US, Relaxed);
@@ -325,10 +328,10 @@ impl<'a, E: Environment> Submission<'a, E> {
             }
             // A late failure of an earlier attempt does not end the current one.
             _ if self.target != Some(node) => {}
-            Answer::UnconfirmedConflict if count < MAX_CONFLICT_RETRIES => {}
+            NodeOutcome::UnconfirmedConflict if count < MAX_CONFLICT_RETRIES => {}
             _ if hint.is_some() => self.target = hint,
             // A writer is usually deposed by the first node in rendezvous order, or by that node's delegate.
-            Answer::Refused(Refusal::OutcomeUnknown(_))
+            NodeOutcome::Refused(Refusal::OutcomeUnknown(_))
                 if total_count == 0 && self.exchange.calls.is_empty() =>
             {
                 let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
@@ -349,10 +352,10 @@ impl<'a, E: Environment> Submission<'a, E> {
     }
 
     fn create_error(&self) -> Error {
-        self.create_error_with(Answer::NoReply)
+        self.create_error_with(NodeOutcome::NoReply)
     }
 
-    fn create_error_with(&self, unsent_answer: Answer) -> Error {
+    fn create_error_with(&self, unsent_answer: NodeOutcome) -> Error {
         self.classify_error(self.list_answers(unsent_answer).into_error())
     }
 
@@ -361,12 +364,12 @@ impl<'a, E: Environment> Submission<'a, E> {
     }
 
     /// `unsent_answer` explains a write that only waited for a permit.
-    fn list_answers(&self, unsent_answer: Answer) -> Answers {
+    fn list_answers(&self, unsent_answer: NodeOutcome) -> NodeOutcomes {
         let mut answers: Vec<_> =
             self.attempts.failures.iter().map(|failure| (failure.node, failure.answer.clone())).collect();
         for call in &self.exchange.calls {
             if answers.iter().all(|(node, _)| *node != call.node) {
-                answers.push((call.node, Answer::NoReply));
+                answers.push((call.node, NodeOutcome::NoReply));
             }
         }
         if answers.is_empty() {
@@ -377,8 +380,9 @@ impl<'a, E: Environment> Submission<'a, E> {
 }
 
 fn mark_outcome_unknown(error: Error) -> Error {
-    let from_refusal =
-        |refusal| Error::OutcomeUnknown(Answers(vec![("this client".into(), Answer::Refused(refusal))]));
+    let from_refusal = |refusal| {
+        Error::OutcomeUnknown(NodeOutcomes(vec![("this client".into(), NodeOutcome::Refused(refusal))]))
+    };
     match error {
         Error::Unavailable(answers) => Error::OutcomeUnknown(answers),
         // A user without the read permission cannot confirm a write whose reply was lost.
@@ -389,7 +393,7 @@ fn mark_outcome_unknown(error: Error) -> Error {
         }
         Error::Verification(mut answers) => {
             let refusal = Refusal::OutcomeUnknown("an attempt was sent".into());
-            answers.0.push(("this client".into(), Answer::Refused(refusal)));
+            answers.0.push(("this client".into(), NodeOutcome::Refused(refusal)));
             Error::Verification(answers)
         }
         // The invalid argument is a proved reuse of the request id. The last three leave the outcome open.

@@ -70,7 +70,7 @@ impl Core {
         if let Some(granted) = claim.find_conflict(&self.context, is_applied) {
             return Ok(Response::VersionReserved(granted));
         }
-        self.context.work_shares.add_work(estimate_verification_us(&updates));
+        self.context.budgets.work_shares.add_work(estimate_verification_us(&updates));
         // Only the confirmation waits, because a revocation must also reach a node that is cut off from its peers.
         let recovery = self.require_recovered_reservations();
         let result = self.gossip.publish_membership(&mut self.context, updates);
@@ -85,7 +85,7 @@ impl Core {
     /// Also returns whether this node has applied `update`, and for a list, no later one.
     fn verify_signed_claim(&mut self, update: &MembershipUpdate) -> Result<(Claim, bool), Refusal> {
         let context = &mut self.context;
-        context.work_shares.add_work(estimate_verification_us(std::slice::from_ref(update)));
+        context.budgets.work_shares.add_work(estimate_verification_us(std::slice::from_ref(update)));
         let (membership, verifier) = (&context.membership, &context.verifier);
         let result = membership
             .check_new_update(update, verifier)

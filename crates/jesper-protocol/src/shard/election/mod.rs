@@ -206,17 +206,17 @@ pub(super) fn list_named_writers(promise: &Promise) -> Vec<NodeId> {
 }
 
 /// Removes the promises that name a node with a term above `adopted_term`, unless that
-/// node's own promise remains or `is_excused` holds for it. Such a node may hold a saved write.
+/// node's own promise remains or `is_exempt_from_promise` holds for it. Such a node may hold a saved write.
 pub(super) fn remove_contested_promises(
     promises: &mut Vec<&Signed<Promise>>,
     adopted_term: Option<Term>,
-    is_excused: impl Fn(&Member) -> bool,
+    is_exempt_from_promise: impl Fn(&Member) -> bool,
 ) {
     while is_enforced(Rule::OwnerPromise) {
         let members: Vec<_> = promises.iter().map(|promise| promise.member).collect();
         promises.retain(|promise| {
             promise.earlier_terms.iter().all(|(member, term)| {
-                Some(*term) <= adopted_term || members.contains(member) || is_excused(member)
+                Some(*term) <= adopted_term || members.contains(member) || is_exempt_from_promise(member)
             })
         });
         if promises.len() == members.len() {

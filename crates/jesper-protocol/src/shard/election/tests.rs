@@ -128,8 +128,8 @@ fn contested_promises_are_removed_transitively() {
     ];
     let count_uncontested = |adopted_number, is_absent_excused| {
         let mut remaining = Vec::from_iter(&promises);
-        let is_excused = |member: &Member| is_absent_excused && *member == absent;
-        remove_contested_promises(&mut remaining, Some(build_term(adopted_number)), is_excused);
+        let is_exempt_from_promise = |member: &Member| is_absent_excused && *member == absent;
+        remove_contested_promises(&mut remaining, Some(build_term(adopted_number)), is_exempt_from_promise);
         remaining.len()
     };
     assert_eq!(count_uncontested(5, false), 1);

@@ -51,7 +51,7 @@ impl CompetingWriters {
 
     fn get_entry(&self, context: &Context, node: &NodeId) -> Option<CompetingWriter> {
         let is_current = |entry: &CompetingWriter| {
-            context.liveness.get_down_since(node) == Some(entry.down_since)
+            context.peers.liveness.get_down_since(node) == Some(entry.down_since)
                 && !context.membership.is_retired(node)
         };
         self.nodes.get(node).copied().filter(is_current)
@@ -64,7 +64,7 @@ impl LocalShard {
     pub(in crate::shard) fn start_deferral(&mut self, context: &Context) -> bool {
         let Some(head) = self.get_quorum_head(context) else { return false };
         let (node, term) = (head.signer.node, head.counter.term);
-        let Some(down_since) = context.liveness.get_down_since(&node) else { return false };
+        let Some(down_since) = context.peers.liveness.get_down_since(&node) else { return false };
         let state = &mut self.leadership.competing_writers;
         let previous = state.get_entry(context, &node);
         let is_active = previous.is_some_and(|entry| entry.term < term) && self.resume_requests.is_empty();

@@ -83,7 +83,7 @@ impl LocalShard {
             let hint = if selected == Some(context.me.node) { previous } else { selected };
             hint.inspect(|node| context.probe_node(*node));
             if context.is_stopping
-                || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now))
+                || hint.is_some_and(|node| context.peers.liveness.has_recent_contact(&node, context.now))
             {
                 self.queue.refuse_all(context, &Refusal::NotWriter { hint });
                 self.leadership.redirected_at = context.now;

@@ -114,11 +114,11 @@ impl LocalShard {
         let contacts = self
             .list_remaining_replicas(context)
             .filter(|replica| !context.is_down(&replica.node))
-            .filter_map(|replica| context.liveness.get_last_contact(&replica.node));
+            .filter_map(|replica| context.peers.liveness.get_last_contact(&replica.node));
         let replica_count = contacts.filter(|time| !context.has_elapsed(*time, MAX_CONTACT_AGE)).count();
         let has_replicas = replica_count >= self.count_required_replicas(context);
-        let has_disk = !context.disk_stalls.is_own_disk_stalled()
-            && context.disk_stalls.longest_sync_duration() <= request.max_sync_duration
+        let has_disk = !context.peers.disk_stalls.is_own_disk_stalled()
+            && context.peers.disk_stalls.longest_sync_duration() <= request.max_sync_duration
             && (!request.needs_space || context.ledger.has_space(MIN_DELEGATE_SPACE_BYTES))
             && !self.lacks_index_space(context)
             && !self.has_repeated_commit_failures(context);
@@ -180,7 +180,7 @@ impl LocalShard {
 
     /// Returns what another node must have to do better than this one, if this one cannot make progress.
     fn build_takeover_request(&self, context: &Context) -> Option<TakeoverRequest> {
-        let sync_duration = context.disk_stalls.pending_sync_duration();
+        let sync_duration = context.peers.disk_stalls.pending_sync_duration();
         let (max_sync_duration, needs_space) = if sync_duration >= SLOW_SYNC_DURATION {
             (sync_duration / MIN_SYNC_SPEEDUP, false)
         } else if self.lacks_index_space(context)

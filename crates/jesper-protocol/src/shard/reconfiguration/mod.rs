@@ -36,7 +36,7 @@ pub(super) struct Reconfiguration {
     split_key: Option<Vec<u8>>,
     is_acceptance_requested: bool,
     /// The replica group that the shard is to join. An ordinary move then brings it to that group's replicas.
-    next_group: Option<Slot>,
+    next_group: Option<ReplicaGroupId>,
     proposal: Option<(SealPlan, Vec<Receipt>)>,
     /// The number of reviews that have proposed a move. An approved one ends the shard.
     move_proposal_count: usize,
@@ -53,7 +53,7 @@ pub(super) struct ApprovedPlan {
     pub approvals: Vec<Receipt>,
     pub split_key: Option<Vec<u8>>,
     /// The successor's replica group, if that changes.
-    pub group: Option<Slot>,
+    pub group: Option<ReplicaGroupId>,
 }
 
 impl Reconfiguration {
@@ -65,7 +65,7 @@ impl Reconfiguration {
         self.is_acceptance_requested
     }
 
-    pub fn next_group(&self) -> Option<Slot> {
+    pub fn next_group(&self) -> Option<ReplicaGroupId> {
         self.next_group
     }
 
@@ -82,7 +82,7 @@ impl Reconfiguration {
         (self.is_acceptance_requested, self.reviewed_at) = (true, 0);
     }
 
-    pub fn request_group(&mut self, group: Slot) {
+    pub fn request_group(&mut self, group: ReplicaGroupId) {
         (self.next_group, self.reviewed_at) = (Some(group), 0);
     }
 

@@ -3,7 +3,7 @@ use SuspicionReason::{FailedAudit, Unreachable};
 use super::*;
 use crate::shard::test_values::*;
 
-const GROUP: Slot = Slot { id: 3, depth: 0 };
+const GROUP: ReplicaGroupId = ReplicaGroupId { id: 3, depth: 0 };
 
 fn build_plan(is_split: bool) -> SealPlan {
     SealPlan { shard: ShardId::default(), is_split, replicas: build_members(), excluded: Vec::new() }

@@ -18,7 +18,7 @@ fn measure_placements(pool: &GeneratedPool) -> (f64, f64) {
     let owners = Vec::from_iter(membership.list_nodes().map(|node| node.lab));
     let (mut replica_counts, mut concentrated_count) = (BTreeMap::<LabId, usize>::new(), 0);
     for (id, owner) in (0..).zip(owners.iter().cycle().take(SHARD_COUNT)) {
-        let replicas = membership.place_replicas(owner, Slot { id, depth: 0 }, &|_| false);
+        let replicas = membership.place_replicas(owner, ReplicaGroupId { id, depth: 0 }, &|_| false);
         let labs = BTreeSet::from_iter(replicas.iter().map(|node| node.lab).chain([*owner]));
         assert_eq!(labs.len(), 6);
         let mut sites = Vec::from_iter(labs.iter().filter_map(|lab| membership.get_site(lab)));
@@ -64,7 +64,8 @@ fn placement_exceeds_a_cap_only_if_no_other_lab_is_eligible() {
     let pool = create_pool(&vec![vec![1; 3]; 3]);
     let is_excluded = |node: &NodeId| pool.labs[7..].iter().any(|lab| lab.id == node.lab);
     for id in 0..100 {
-        let replicas = pool.membership.place_replicas(&pool.labs[0].id, Slot { id, depth: 0 }, &is_excluded);
+        let replicas =
+            pool.membership.place_replicas(&pool.labs[0].id, ReplicaGroupId { id, depth: 0 }, &is_excluded);
         assert!(replicas.len() == 5 && replicas.contains(&pool.labs[6].get_node(0)), "slot {id}");
     }
 }
@@ -87,7 +88,10 @@ fn views_that_differ_in_one_lab_share_five_repair_labs() {
         });
         for id in 0..100 {
             let [mut shared, others @ ..] = views.each_ref().map(|view| {
-                let labs = view.list_repair_candidates(&pool.labs[0].id, Slot { id, depth: 0 }, &|_| false);
+                let labs =
+                    view.list_repair_candidates(&pool.labs[0].id, ReplicaGroupId { id, depth: 0 }, &|_| {
+                        false
+                    });
                 assert!(labs.len() <= 8, "slot {id} has {} repair labs", labs.len());
                 labs
             });

@@ -177,7 +177,7 @@ async fn fetch_shard_copies(client: &RecordClient, nodes: BTreeSet<NodeId>) -> S
 #[cfg(test)]
 mod tests {
     use jesper_types::status::ShardRole;
-    use jesper_types::{Counter, Directory, GeneratedPool, PoolSettings};
+    use jesper_types::{Counter, GeneratedPool, PoolSettings, ShardRegistry};
 
     use super::*;
 
@@ -195,7 +195,7 @@ mod tests {
             let nodes = membership.list_nodes().filter(|node| node.lab != descriptor.owner);
             let learners = nodes.filter(|node| !descriptor.has_replica_node(node));
             let learners = learners.map(|node| membership.get_member(&node)).collect();
-            let shard = Directory::new(&membership).get_shard(&descriptor.compute_id()).unwrap();
+            let shard = ShardRegistry::new(&membership).get_shard(&descriptor.compute_id()).unwrap();
             Self { membership, shard, learners }
         }
 

@@ -1,58 +1,42 @@
 //! The node-wide state that every state machine reads, and the effects that they produce.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    path::PathBuf,
-    sync::Arc,
-};
+mod budgets;
+mod outbox;
+mod peer_health;
+mod tiers;
+
+use std::{path::PathBuf, sync::Arc};
 
 use jesper_store::Ledger;
 use jesper_types::{
-    status::{Counters, Suspicion, SuspicionReason},
+    status::{Counters, SuspicionReason},
     wire::{Refusal, Response},
     *,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::outbox::Output;
+pub(crate) use self::{
+    budgets::Budgets,
+    outbox::{Outbox, Statement},
+    peer_health::PeerHealth,
+    tiers::Tiers,
+};
 use crate::{
-    clocks::PeerClocks,
     commit_clock::CommitClock,
     commit_pacer::CommitPacer,
-    copy_window::CopyWindow,
-    disk_stalls::DiskStalls,
     divergence::Divergences,
-    import_credit::ImportCredit,
     lease::Lease,
-    liveness::{Liveness, Urgency},
+    liveness::Urgency,
     membership_check::MembershipCheck,
     message::{PeerMessage, ShardMessage},
-    owner_loads::OwnerLoads,
-    peer_latency::PeerLatencies,
     receipt_cache::ReceiptCache,
     timer,
-    transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
-    unsynced_commits::UnsyncedCommits,
-    withheld_values::WithheldValues,
-    work_shares::WorkShares,
 };
 
 const MAX_BALANCING_CPU_PERCENT: u8 = 50;
-const TIERS_KEY: &[u8] = b"tiers";
-
-/// An effect that the driver performs.
-#[derive(Debug)]
-pub enum Output {
-    Send(NodeId, PeerMessage),
-    Reply(u64, Response),
-}
-
-/// A statement that may be signed only after the ledger entries before it are durable.
-pub(crate) enum Statement {
-    Receipt { shard: ShardId, counter: Counter, head_hash: Hash },
-    Promise(Box<Promise>),
-}
 
 pub(crate) struct Context {
     /// The monotonic clock, which includes suspension. Its origin is arbitrary, so never store or send a reading.
@@ -65,60 +49,28 @@ pub(crate) struct Context {
     pub verifier: Arc<Verifier>,
     pub membership: Arc<Membership>,
     pub membership_check: MembershipCheck,
-    /// Per writer, when its last large commit arrived.
-    pub large_commit_times: foldhash::HashMap<NodeId, Timestamp>,
-    pub directory: Directory,
+    pub shard_registry: ShardRegistry,
     pub divergences: Divergences,
     /// Where lineages and certified sizes are kept instead of memory.
     pub spill_directory: Option<PathBuf>,
     pub ledger: Ledger,
     pub receipt_cache: ReceiptCache,
     pub unlogged_heads: UnloggedHeads,
-    pub liveness: Liveness,
-    pub disk_stalls: DiskStalls,
-    pub peer_latencies: PeerLatencies,
-    pub peer_clocks: PeerClocks,
-    /// The peers that have told this process which of its node's log positions they remember.
-    pub compared_peers: foldhash::HashSet<NodeId>,
     pub lease: Lease,
     pub has_unreadable_file: bool,
     pub counters: Counters,
-    pub import_credit: ImportCredit,
-    pub outputs: VecDeque<Output>,
-    /// Statements with the ledger position that each one waits for.
-    pub statements: VecDeque<(u64, Statement)>,
     /// Successions whose shards the core has not yet activated.
     pub new_successions: Vec<Arc<Succession>>,
-    pub failed_audits: BTreeMap<NodeId, Suspicion>,
-    /// The replicas that have left a challenge of this node unanswered.
-    pub unanswered_audits: Vec<(ShardId, NodeId)>,
-    pub withheld_values: WithheldValues,
-    /// When this node, as a writer, last accepted a lab's request to move its replica of the range with a given start.
-    pub move_request_times: BTreeMap<(Vec<u8>, LabId), Timestamp>,
-    tiers: BTreeMap<LabId, usize>,
-    /// The own lab's entry in `tiers` is only a lower bound.
-    pub is_own_tier_unknown: bool,
-    /// The labs that a recent fork limits to the base tier.
-    pub penalized_labs: std::collections::BTreeSet<LabId>,
-    /// The labs whose root key has signed two successors.
-    pub root_conflict_labs: std::collections::BTreeSet<LabId>,
-    pub owner_loads: OwnerLoads,
-    /// Per owner that is far above its quota, the growth that this replica has accepted nevertheless.
-    pub excess_growth: BTreeMap<LabId, u64>,
-    pub transfer_budget: TransferBudget,
-    pub work_shares: WorkShares,
-    /// The items of state transfers that the current flush has exported.
-    pub exported_item_count: usize,
-    /// The bytes of all writes that are queued or not yet certified.
-    pub pending_write_bytes: usize,
-    pub unsynced_commits: UnsyncedCommits,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
     /// By the id of this lab's replica group.
     pub commit_clocks: foldhash::HashMap<u64, CommitClock>,
     pub commit_pacer: CommitPacer,
-    pub copy_window: CopyWindow,
     pub is_stopping: bool,
+    pub outbox: Outbox,
+    pub peers: PeerHealth,
+    pub budgets: Budgets,
+    pub tiers: Tiers,
 }
 
 impl Context {
@@ -137,46 +89,25 @@ impl Context {
             key,
             rng: ChaCha8Rng::from_seed(seed),
             verifier: Arc::new(Verifier::new(membership.pool_id())),
-            directory: Directory::new(&membership),
+            shard_registry: ShardRegistry::new(&membership),
             divergences: Divergences::load(&ledger),
             spill_directory: None,
-            large_commit_times: Default::default(),
-            is_own_tier_unknown: false,
-            tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             unlogged_heads: UnloggedHeads::load(&ledger, now),
             has_unreadable_file: false,
             lease: Lease::new(now, u64::from_le_bytes(hash_value(&seed).as_chunks().0[0])),
+            outbox: Outbox::default(),
+            peers: PeerHealth::new(node.lab),
+            budgets: Budgets::default(),
+            tiers: Tiers::load(&ledger),
             membership,
             membership_check: MembershipCheck::default(),
             ledger,
             receipt_cache: ReceiptCache::default(),
-            liveness: Liveness::new(node.lab),
-            disk_stalls: DiskStalls::default(),
-            peer_latencies: PeerLatencies::default(),
-            peer_clocks: PeerClocks::default(),
-            compared_peers: Default::default(),
             counters: Counters::default(),
-            import_credit: ImportCredit::default(),
-            outputs: VecDeque::new(),
-            statements: VecDeque::new(),
             new_successions: Vec::new(),
-            failed_audits: BTreeMap::new(),
-            unanswered_audits: Vec::new(),
-            withheld_values: WithheldValues::default(),
-            move_request_times: BTreeMap::new(),
-            penalized_labs: Default::default(),
-            root_conflict_labs: Default::default(),
-            owner_loads: OwnerLoads::default(),
-            excess_growth: BTreeMap::new(),
-            transfer_budget: TransferBudget::default(),
-            work_shares: WorkShares::default(),
-            exported_item_count: 0,
-            pending_write_bytes: 0,
-            unsynced_commits: UnsyncedCommits::default(),
             cpu_percent: 0,
             commit_clocks: Default::default(),
             commit_pacer: Default::default(),
-            copy_window: CopyWindow::default(),
             is_stopping: false,
         }
     }
@@ -202,15 +133,15 @@ impl Context {
 
     pub fn send_message(&mut self, to: NodeId, message: PeerMessage) {
         if to != self.me.node {
-            self.work_shares.add_message(&message);
-            self.outputs.push_back(Output::Send(to, message));
+            self.budgets.work_shares.add_message(&message);
+            self.outbox.outputs.push_back(Output::Send(to, message));
         }
     }
 
     pub fn send_reply(&mut self, token: u64, response: Response) {
         self.counters.refused_requests += u64::from(matches!(response, Response::Refused(_)));
-        self.work_shares.add_response(&response);
-        self.outputs.push_back(Output::Reply(token, response));
+        self.budgets.work_shares.add_response(&response);
+        self.outbox.outputs.push_back(Output::Reply(token, response));
     }
 
     pub fn send_refusal(&mut self, token: u64, refusal: Refusal) {
@@ -223,12 +154,12 @@ impl Context {
 
     pub fn sign_when_durable(&mut self, statement: Statement, rule: fault_injection::Rule) {
         let position = if fault_injection::is_enforced(rule) { self.ledger.appended_position() } else { 0 };
-        self.statements.push_back((position, statement));
+        self.outbox.statements.push_back((position, statement));
     }
 
     pub fn add_clock_sample(&mut self, from: NodeId, time: Timestamp) {
         if from.lab != self.me.node.lab {
-            self.peer_clocks.add_sample(from.lab, time);
+            self.peers.clocks.add_sample(from.lab, time);
         }
     }
 
@@ -238,12 +169,7 @@ impl Context {
     }
 
     pub fn is_down(&self, node: &NodeId) -> bool {
-        self.liveness.get_down_since(node).is_some()
-    }
-
-    /// Returns since when `node` has been unable to store a copy, because it is down or its disk is stalled.
-    pub fn get_failed_since(&self, node: &NodeId) -> Option<Timestamp> {
-        self.disk_stalls.get_stalled_since(node).or(self.liveness.get_down_since(node))
+        self.peers.liveness.get_down_since(node).is_some()
     }
 
     /// Returns whether `node`, which may be this one, is neither down nor stopping.
@@ -265,39 +191,28 @@ impl Context {
     }
 
     pub fn probe_node_with_urgency(&mut self, node: NodeId, urgency: Urgency) {
-        if node != self.me.node && self.liveness.start_probe(node, self.now, urgency) {
+        if node != self.me.node && self.peers.liveness.start_probe(node, self.now, urgency) {
             self.send_message(node, PeerMessage::Ping);
         }
     }
 
     /// Returns why this node's own checks of `node` justify replacing it.
     pub fn get_suspicion(&self, node: &NodeId) -> Option<SuspicionReason> {
-        if self.failed_audits.contains_key(node) {
+        if self.peers.failed_audits.contains_key(node) {
             return Some(SuspicionReason::FailedAudit);
         }
         let grace_period = self.membership.limits().repair_grace_ms * crate::MILLISECOND;
-        self.has_elapsed(self.get_failed_since(node)?, grace_period).then_some(SuspicionReason::Unreachable)
-    }
-
-    /// Stores `tiers`, so that a restarted node does not apply the base tier's quota to every lab.
-    pub fn set_tiers(&mut self, tiers: BTreeMap<LabId, usize>) {
-        if tiers != self.tiers {
-            self.ledger.put_metadata(TIERS_KEY, encode(&tiers));
-            self.tiers = tiers;
-        }
-    }
-
-    pub fn get_tier(&self, lab: &LabId) -> usize {
-        self.tiers.get(lab).filter(|_| !self.penalized_labs.contains(lab)).copied().unwrap_or(0)
+        self.has_elapsed(self.peers.get_failed_since(node)?, grace_period)
+            .then_some(SuspicionReason::Unreachable)
     }
 
     pub fn get_quota(&self, lab: &LabId) -> u64 {
-        self.membership.get_storage_quota(self.get_tier(lab))
+        self.membership.get_storage_quota(self.tiers.get_tier(lab))
     }
 
     /// Verifies and stores `succession`. Returns whether it is new.
     pub fn add_succession(&mut self, succession: &Arc<Succession>) -> Result<bool, VerifyError> {
-        let result = self.directory.add_succession(succession, &self.membership, &self.verifier);
+        let result = self.shard_registry.add_succession(succession, &self.membership, &self.verifier);
         let is_new = result.inspect_err(|_| self.handle_second_seal(succession))?;
         if is_new {
             self.ledger.append_to_archive(&encode(succession));
@@ -310,7 +225,7 @@ impl Context {
         for bytes in self.ledger.read_archive() {
             let succession = decode(&bytes.expect("opening the ledger has checked the archive"))
                 .expect("the archive holds successions");
-            self.directory.add_trusted_succession(&succession);
+            self.shard_registry.add_trusted_succession(&succession);
             self.new_successions.push(succession);
         }
     }

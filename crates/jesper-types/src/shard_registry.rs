@@ -18,7 +18,7 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Directory {
+pub struct ShardRegistry {
     /// A parent precedes its successors, which are adjacent.
     shards: IndexMap<ShardId, ShardEntry, foldhash::fast::RandomState>,
     /// Per owner, the indexes of the shards without a known successor by range start. They tile the key space.
@@ -37,11 +37,11 @@ struct ShardEntry {
     /// For a lab's first shard, its own index.
     parent_index: u32,
     first_successor_index: u32,
-    /// See [`Directory::find_placement_origin`].
+    /// See [`ShardRegistry::find_placement_origin`].
     placement_origin_index: u32,
 }
 
-impl Directory {
+impl ShardRegistry {
     pub fn new(membership: &Membership) -> Self {
         let mut directory = Self::default();
         directory.add_first_shards(membership);
