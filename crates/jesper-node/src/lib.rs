@@ -8,6 +8,7 @@ mod clock;
 mod clone_check;
 mod disk_threads;
 mod driver;
+pub mod http;
 mod inbox;
 mod meters;
 mod metrics;

@@ -1,16 +1,11 @@
-//! Prometheus metrics and the HTTP server for them. `docs/monitoring.md` lists them.
+//! A node's Prometheus metrics. `docs/monitoring.md` lists them.
 
 mod lab_histograms;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
-use hyper::header::{CONTENT_TYPE, HeaderValue};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
+use hyper::StatusCode;
 use jesper_event_loop::LoopCounters;
 use jesper_net::Statistics;
 use jesper_store::StoreStatistics;
@@ -20,16 +15,13 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
+use crate::http::{METRICS_MEDIA_TYPE, TEXT_MEDIA_TYPE, create_response, serve_requests};
 use crate::inbox::Inbox;
-
-const MAX_CONNECTIONS: usize = 16;
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The figures that the driver measures itself. Clones share them.
 #[derive(Clone)]
@@ -80,6 +72,11 @@ impl Metrics {
     ) -> String {
         let mut registry = Registry::with_prefix("jesper");
         let own = self.clone();
+        registry.register(
+            "build",
+            "The software's version",
+            Info::new([("version", status.version.clone())]),
+        );
         registry.register(
             "save_seconds",
             "Time from a write's arrival at its writer to its certificate",
@@ -136,38 +133,17 @@ impl Metrics {
 
 /// Answers `GET /metrics`.
 pub async fn serve_metrics(listener: TcpListener, inbox: Arc<Inbox>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-            continue;
-        };
-        let inbox = inbox.clone();
-        let service =
-            service_fn(move |request| build_response(request.uri().path() == "/metrics", inbox.clone()));
-        tokio::spawn(async move {
-            let connection =
-                http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
-            let _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
-            drop(permit);
-        });
-    }
+    serve_requests(listener, move |request| build_response(request.uri().path() == "/metrics", inbox.clone()))
+        .await
 }
 
-async fn build_response(
-    is_metrics_path: bool,
-    inbox: Arc<Inbox>,
-) -> Result<hyper::Response<String>, Infallible> {
-    let mut response = hyper::Response::new("metrics are at /metrics\n".to_owned());
+async fn build_response(is_metrics_path: bool, inbox: Arc<Inbox>) -> hyper::Response<String> {
     if !is_metrics_path {
-        *response.status_mut() = hyper::StatusCode::NOT_FOUND;
-        return Ok(response);
+        return create_response(StatusCode::NOT_FOUND, TEXT_MEDIA_TYPE, "metrics are at /metrics\n".into());
     }
     let (sender, receiver) = oneshot::channel();
     inbox.push_metrics_request(sender);
-    *response.body_mut() = receiver.await.unwrap_or_default();
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE));
-    Ok(response)
+    create_response(StatusCode::OK, METRICS_MEDIA_TYPE, receiver.await.unwrap_or_default())
 }
 
 fn get_refusal_kind(refusal: &Refusal) -> &'static str {
@@ -250,6 +226,7 @@ fn list_gauges(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
             status.shards.iter().map(|shard| shard.live_count).sum(),
         ),
         ("disk_bytes", "Size of the store", status.disk_bytes),
+        ("disk_free_bytes", "Bytes that fit in the file system and the disk limit", status.free_bytes),
         ("disk_full", "1 if writes are refused for lack of space", status.is_disk_full.into()),
         (
             "quarantined_bytes",

@@ -11,6 +11,8 @@ pub struct NodeStatus {
     pub member: Member,
     pub wall_time: Timestamp,
     pub disk_bytes: u64,
+    /// The bytes that still fit in both the file system and the disk limit.
+    pub free_bytes: u64,
     pub is_disk_full: bool,
     /// The labs whose writes this node refuses because they are past their load limit on it.
     pub labs_past_limit: Vec<LabId>,

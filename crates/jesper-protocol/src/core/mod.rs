@@ -335,6 +335,7 @@ impl Core {
             member: context.me,
             wall_time: context.get_wall_time(),
             disk_bytes: context.ledger.disk_bytes(),
+            free_bytes: context.ledger.count_free_bytes(),
             is_disk_full: !context.ledger.has_space(1)
                 || self.shards.values().any(|local| local.is_blocked_by_disk(context)),
             labs_past_limit: context.budgets.owner_loads.list_owners_past_limit(),

@@ -43,6 +43,14 @@ impl Ledger {
             )
     }
 
+    /// Returns the bytes that fit within both the disk limit and the file system, before any reservation.
+    pub fn count_free_bytes(&self) -> u64 {
+        u64::min(
+            self.log.config().disk_limit_bytes.saturating_sub(self.disk_bytes()),
+            self.log.get_spare_bytes().saturating_sub(self.get_min_checkpoint_space()),
+        )
+    }
+
     /// An earlier format set no space aside for removals, so its keys may take only half of the free space at the
     /// upgrade. The rest stays unreserved until a later start finds more free space. Returns whether that amount changed.
     pub(super) fn update_unreserved_bytes(&mut self, is_upgrade: bool) -> bool {
@@ -50,12 +58,8 @@ impl Ledger {
             .get_metadata(UNRESERVED_BYTES_KEY)
             .and_then(|value| borsh::from_slice(value).ok())
             .unwrap_or(0);
-        let free_bytes = u64::min(
-            self.log.config().disk_limit_bytes.saturating_sub(self.disk_bytes()),
-            self.log.get_spare_bytes().saturating_sub(self.get_min_checkpoint_space()),
-        );
         let (_, removal_bytes) = self.count_removal_bytes();
-        let missing_bytes = removal_bytes.saturating_sub(free_bytes / 2);
+        let missing_bytes = removal_bytes.saturating_sub(self.count_free_bytes() / 2);
         self.unreserved_bytes = if is_upgrade { missing_bytes } else { missing_bytes.min(stored_bytes) };
         let is_changed = self.unreserved_bytes != stored_bytes;
         if is_changed {
