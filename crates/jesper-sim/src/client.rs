@@ -165,12 +165,14 @@ impl Simulation {
     pub fn poll_client(&mut self, client_index: usize) -> CheckResult {
         let environment = self.clients[client_index].handle.environment().clone();
         environment.set_time(self.scheduler.now);
-        for (index, mut operation) in std::mem::take(&mut self.clients[client_index].pending_calls) {
-            match operation.poll_result() {
-                Some(outcome) => self.finish_call(index, outcome)?,
-                None => self.clients[client_index].pending_calls.push((index, operation)),
-            }
+        let (calls, mut outcomes) = (&mut self.clients[client_index].pending_calls, Vec::new());
+        // A call that ends can pass its permit to an earlier one.
+        while calls.iter().any(|(_, operation)| operation.is_woken()) {
+            calls.retain_mut(|(index, operation)| {
+                operation.poll_result().map(|outcome| outcomes.push((*index, outcome))).is_none()
+            });
         }
+        outcomes.into_iter().try_for_each(|(index, outcome)| self.finish_call(index, outcome))?;
         if let Some(tasks) = &self.clients[client_index].tasks {
             tasks.run_until_idle();
         }

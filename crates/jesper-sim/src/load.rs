@@ -1,14 +1,14 @@
 //! An open-loop load like the main job, and its latencies and costs.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use jesper_client::{DEFAULT_TIMEOUT, ReadOptions};
-use jesper_types::LabId;
-use rand::{Rng, distr::weighted::WeightedIndex};
+use jesper_types::{LabId, Timestamp};
+use rand::{Rng, distr::weighted::WeightedIndex, seq::IndexedRandom};
 
 use crate::{
     checkers::CheckResult,
-    client::{Action, Read},
+    client::{Action, Call, Read},
     machine::Usage,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -21,11 +21,12 @@ const PUTS_PER_GET: u64 = 2;
 const SETTLING_INTERVAL: u64 = 5 * SECOND;
 const SETTLING_TIMEOUT: u64 = 600 * SECOND;
 
-/// Owner `n` has a share of `1 / (n + 1)` in the puts and the gets. Any owner's client makes the gets.
+/// Initially, owner `n` has one client and a share of `1 / (n + 1)` in the puts and the gets. Any owner's clients make the gets.
 pub struct Load {
-    updates_per_second: u64,
-    /// Each owner with its client's index.
-    owners: Vec<(LabId, usize)>,
+    /// Per owner.
+    pub updates_per_second: Vec<f64>,
+    /// Each owner with its clients' indexes.
+    owners: Vec<(LabId, Vec<usize>)>,
     /// The history index and start time of each call since the last report.
     calls: Vec<(usize, u64)>,
     initial_totals: Totals,
@@ -55,23 +56,33 @@ struct Totals {
 
 impl Load {
     pub fn new(simulation: &mut Simulation, updates_per_second: u64) -> Self {
-        let labs = 0..simulation.config.owner_count;
-        let add_owner = |lab| {
-            let index = simulation.add_client(lab);
-            let client = &mut simulation.clients[index];
-            client.handle = client.handle.clone().with_timeout(DEFAULT_TIMEOUT);
-            (client.principal.lab(), index)
+        let labs = &simulation.pool.labs[..simulation.config.owner_count];
+        let weights = (1..=labs.len()).map(|rank| 1.0 / rank as f64);
+        let scale = updates_per_second as f64 / weights.clone().sum::<f64>();
+        let mut load = Self {
+            updates_per_second: weights.map(|weight| weight * scale).collect(),
+            owners: labs.iter().map(|lab| (lab.id, Vec::new())).collect(),
+            calls: Vec::new(),
+            initial_totals: Totals::read(simulation),
         };
-        let owners = labs.map(add_owner).collect();
-        Self { updates_per_second, owners, calls: Vec::new(), initial_totals: Totals::read(simulation) }
+        (0..load.owners.len()).for_each(|owner_index| load.add_client(simulation, owner_index));
+        load
+    }
+
+    /// Adds a client process, which takes an equal part of its lab's puts.
+    pub fn add_client(&mut self, simulation: &mut Simulation, owner_index: usize) {
+        let index = simulation.add_client(owner_index);
+        let client = &mut simulation.clients[index];
+        client.handle = client.handle.clone().with_timeout(DEFAULT_TIMEOUT);
+        self.owners[owner_index].1.push(index);
     }
 
     /// Writes every key once, and waits until the splits and moves that this causes have ended.
     pub fn preload_keys(&self, simulation: &mut Simulation) -> CheckResult {
         for key in (0..simulation.config.key_count).map(create_key) {
-            for &(owner, client) in &self.owners {
+            for (owner, clients) in &self.owners {
                 let action = simulation.create_put_action(key.clone());
-                simulation.start_call(client, owner, action)?;
+                simulation.start_call(clients[0], *owner, action)?;
             }
             simulation.run_for(20 * MILLISECOND)?;
         }
@@ -86,19 +97,20 @@ impl Load {
     /// Starts calls at random times for `duration`.
     pub fn run_for(&mut self, simulation: &mut Simulation, duration: u64) -> CheckResult {
         let end = simulation.scheduler.now + duration;
-        let calls_per_second = self.updates_per_second * (PUTS_PER_GET + 1) / PUTS_PER_GET;
-        let shares = WeightedIndex::new((1..=self.owners.len()).map(|rank| 1.0 / rank as f64))
-            .expect("owner_count is positive");
+        let calls_per_second =
+            self.updates_per_second.iter().sum::<f64>().round() as u64 * (PUTS_PER_GET + 1) / PUTS_PER_GET;
+        let shares = WeightedIndex::new(&self.updates_per_second).expect("some owner has a positive rate");
         while simulation.scheduler.now < end {
-            let (owner, owner_client) = self.owners[simulation.rng.sample(&shares)];
+            let (owner, owner_clients) = &self.owners[simulation.rng.sample(&shares)];
             let key = create_key(simulation.rng.random_range(0..simulation.config.key_count));
-            let (client, action) = if simulation.rng.random_range(0..=PUTS_PER_GET) == 0 {
-                let (_, client) = self.owners[simulation.rng.random_range(0..self.owners.len())];
-                (client, Action::Read(Read::Get(key), ReadOptions::default()))
+            let (clients, action) = if simulation.rng.random_range(0..=PUTS_PER_GET) == 0 {
+                let (_, clients) = &self.owners[simulation.rng.random_range(0..self.owners.len())];
+                (clients, Action::Read(Read::Get(key), ReadOptions::default()))
             } else {
-                (owner_client, Action::Write(simulation.create_sized_put(key, VALUE_BYTES)))
+                (owner_clients, Action::Write(simulation.create_sized_put(key, VALUE_BYTES)))
             };
-            self.calls.push((simulation.start_call(client, owner, action)?, simulation.scheduler.now));
+            let client = *clients.choose(&mut simulation.rng).expect("each owner has a client");
+            self.calls.push((simulation.start_call(client, *owner, action)?, simulation.scheduler.now));
             let interval = simulation.rng.random_range(0..=2 * SECOND / calls_per_second);
             simulation.run_for(interval.min(end - simulation.scheduler.now))?;
         }
@@ -108,22 +120,11 @@ impl Load {
     /// Waits for the unfinished calls. Their work counts for the next report.
     pub fn take_report(&mut self, simulation: &mut Simulation) -> CheckResult<LoadReport> {
         let first = std::mem::replace(&mut self.initial_totals, Totals::read(simulation));
-        let calls = std::mem::take(&mut self.calls);
-        let timeout = 2 * DEFAULT_TIMEOUT.as_micros() as u64;
-        simulation.wait_until(10 * MILLISECOND, timeout, |simulation| {
-            let is_pending =
-                |(_, client): &(LabId, usize)| !simulation.clients[*client].pending_calls.is_empty();
-            Ok(self.owners.iter().any(is_pending).then_some("a call outlived its timeout"))
-        })?;
+        self.wait_for_calls(simulation)?;
         let list_latencies = |is_put: bool, owner: Option<LabId>| {
-            let mut latencies = Vec::from_iter(calls.iter().filter_map(|&(index, started_at)| {
-                let call = &simulation.history[index];
-                (call.get_write().is_some() == is_put && owner.is_none_or(|owner| owner == call.owner)).then(
-                    || call.get_error().map_or(simulation.call_end_times[&index] - started_at, |_| u64::MAX),
-                )
-            }));
-            latencies.sort_unstable();
-            Latencies(latencies)
+            self.list_latencies(simulation, |call, _| {
+                call.get_write().is_some() == is_put && owner.is_none_or(|owner| owner == call.owner)
+            })
         };
         let last = &self.initial_totals;
         let busy_times = last.busy_times.iter().zip(&first.busy_times).map(|(last, first)| last - first);
@@ -132,14 +133,39 @@ impl Load {
         cpu_percents.sort_unstable();
         let owner_p99s =
             self.owners.iter().map(|(owner, _)| list_latencies(true, Some(*owner)).get_percentile(99));
-        Ok(LoadReport {
+        let report = LoadReport {
             puts: list_latencies(true, None),
             gets: list_latencies(false, None),
             worst_owner_p99: owner_p99s.max().unwrap_or(0),
             usage: last.usage - first.usage,
             term_count: last.term_count - first.term_count,
             cpu_percents,
+        };
+        self.calls.clear();
+        Ok(report)
+    }
+
+    pub fn wait_for_calls(&self, simulation: &mut Simulation) -> CheckResult {
+        simulation.wait_until(10 * MILLISECOND, 2 * DEFAULT_TIMEOUT.as_micros() as u64, |simulation| {
+            let mut clients = self.owners.iter().flat_map(|(_, clients)| clients);
+            let is_pending = clients.any(|&client| !simulation.clients[client].pending_calls.is_empty());
+            Ok(is_pending.then_some("a call outlived its timeout"))
         })
+    }
+
+    /// Covers the finished calls since the last report that `is_selected` accepts, given their start and end times.
+    pub fn list_latencies(
+        &self,
+        simulation: &Simulation,
+        is_selected: impl Fn(&Call, Range<Timestamp>) -> bool,
+    ) -> Latencies {
+        let mut latencies = Vec::from_iter(self.calls.iter().filter_map(|&(index, started_at)| {
+            let (call, ended_at) = (&simulation.history[index], *simulation.call_end_times.get(&index)?);
+            is_selected(call, started_at..ended_at)
+                .then(|| call.get_error().map_or(ended_at - started_at, |_| u64::MAX))
+        }));
+        latencies.sort_unstable();
+        Latencies(latencies)
     }
 }
 
@@ -147,6 +173,10 @@ impl Latencies {
     /// Returns 0 without calls.
     pub fn get_percentile(&self, percent: usize) -> u64 {
         self.0.get((self.0.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0)
+    }
+
+    pub fn count_successes(&self) -> usize {
+        self.0.len() - self.count_refusals()
     }
 
     pub fn count_refusals(&self) -> usize {
@@ -193,7 +223,7 @@ impl fmt::Display for LoadReport {
             )?;
         }
         writeln!(formatter, "| Nodes' work | Total | Per saved update |\n|---|---|---|")?;
-        let saved_count = (puts.0.len() - puts.count_refusals()) as f64;
+        let saved_count = puts.count_successes() as f64;
         for (name, count) in [
             ("Packets sent or received, without bare ACKs", usage.packets),
             ("Frames sent or received", usage.frames),

@@ -37,6 +37,9 @@ pub struct LoadRun {
     /// The bandwidth of each machine in each direction, in Mbit/s.
     #[arg(long, default_value = "10000")]
     pub bandwidth: NonZeroU64,
+    /// The CPU time of each packet outside the nodes, in µs. Rented machines with tunnels took 72.
+    #[arg(long, default_value = "0")]
+    pub packet_us: u64,
     /// The measured simulated time, after a preload and 5 s of warm-up.
     #[arg(long, default_value = "8")]
     pub seconds: NonZeroU64,
@@ -60,6 +63,7 @@ impl LoadRun {
             simulation.network.has_exact_timing = true;
             let mut load = Load::new(simulation, self.rate.get());
             load.preload_keys(simulation)?;
+            simulation.machines.iter_mut().for_each(|machine| machine.packet_us = self.packet_us);
             load.run_for(simulation, WARMUP_DURATION)?;
             load.take_report(simulation)?;
             let first_nodes = Vec::from_iter((0..simulation.nodes.len()).step_by(self.nodes_per_lab.get()));

@@ -32,6 +32,8 @@ pub struct Machine {
     busy_us: u64,
     /// Multiplies every CPU time.
     pub slowdown: u64,
+    /// The CPU time that each packet takes outside the nodes.
+    pub packet_us: u64,
     pub uplink: Line,
     pub downlink: Line,
     /// Of each process on the machine.
@@ -77,6 +79,7 @@ impl Machine {
             core_free_times: vec![0; config.core_count.unwrap_or(0)],
             busy_us: 0,
             slowdown: 1,
+            packet_us: 0,
             uplink: line,
             downlink: line,
             queue_limits: QueueLimits::DEFAULT,
@@ -95,11 +98,11 @@ impl Machine {
         self.core_free_times.iter().copied().min().unwrap_or(0)
     }
 
-    /// Starts work of `cpu_us` on a free core, and returns when it ends.
+    /// Appends work of `cpu_us` to that of the first free core, and returns when it ends.
     pub fn occupy_core(&mut self, now: Timestamp, cpu_us: u64) -> Timestamp {
         let Some(free_at) = self.core_free_times.iter_mut().min() else { return now };
         self.busy_us += cpu_us * self.slowdown;
-        *free_at = now + cpu_us * self.slowdown;
+        *free_at = now.max(*free_at) + cpu_us * self.slowdown;
         *free_at
     }
 

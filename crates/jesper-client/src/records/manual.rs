@@ -6,8 +6,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, Waker},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker},
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -31,8 +34,13 @@ pub struct ManualEnvironment {
     transfer_clock: Option<Arc<TransferClock>>,
 }
 
-/// An operation on a [`ManualEnvironment`]. Poll it after every input; nothing wakes it.
-pub struct PendingOperation<T>(BoxFuture<'static, T>);
+/// An operation on a [`ManualEnvironment`]. Poll it after every input, which is cheap unless that input concerns it.
+pub struct PendingOperation<T> {
+    future: BoxFuture<'static, T>,
+    is_woken: Arc<WakeFlag>,
+}
+
+struct WakeFlag(AtomicBool);
 
 pub struct ManualReply {
     environment: ManualEnvironment,
@@ -164,12 +172,30 @@ impl ManualEnvironment {
 
 impl<T> PendingOperation<T> {
     pub fn new(operation: impl Future<Output = T> + Send + 'static) -> Self {
-        Self(operation.fuse().boxed())
+        Self { future: operation.fuse().boxed(), is_woken: Arc::new(WakeFlag(true.into())) }
     }
 
     /// Advances the operation as far as its inputs allow. Returns its result once.
     pub fn poll_result(&mut self) -> Option<T> {
-        (&mut self.0).now_or_never()
+        if !self.is_woken() {
+            return None;
+        }
+        self.is_woken.0.store(false, Relaxed);
+        match self.future.poll_unpin(&mut Context::from_waker(&self.is_woken.clone().into())) {
+            Poll::Ready(result) => Some(result),
+            Poll::Pending => None,
+        }
+    }
+
+    /// Returns whether an input, or another operation, has woken it since the last poll.
+    pub fn is_woken(&self) -> bool {
+        self.is_woken.0.load(Relaxed)
+    }
+}
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
     }
 }
 
