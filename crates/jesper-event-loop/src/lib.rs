@@ -14,6 +14,7 @@ mod interceptor;
 mod interface;
 mod node;
 mod transmit;
+mod wake_delay;
 
 pub use clones::CLONE_CHECK_SERVICE;
 pub use interceptor::Interceptor;

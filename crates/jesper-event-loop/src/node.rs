@@ -13,6 +13,7 @@ use crate::batching::{BatchPacer, CONTENDED_ITERATION_INTERVAL, Totals, compute_
 use crate::clones::CloneDetector;
 use crate::cpu_monitor::CpuMonitor;
 use crate::transmit::TransmitBuilder;
+use crate::wake_delay::WakeDelayMonitor;
 use crate::{Input, Interceptor, MILLISECOND, Meters, Output, SECOND, Wait};
 
 /// A stopping node keeps redirecting clients and sending its last replies for at least this time.
@@ -26,6 +27,7 @@ pub struct Node<R, I = ()> {
     admission: AdmissionControl<Input<R>>,
     pacer: BatchPacer,
     cpu_monitor: CpuMonitor,
+    wake_delay: WakeDelayMonitor,
     clone_detector: CloneDetector,
     /// The unanswered requests by token, with their labs and arrival times. The core bounds their number.
     responders: foldhash::HashMap<u64, (R, LabId, Timestamp)>,
@@ -57,7 +59,8 @@ pub struct LoopCounters {
 
 impl<R, I: Interceptor> Node<R, I> {
     /// `core_count` is the number of CPU cores that the process may use.
-    pub fn new(core: Core, interceptor: I, core_count: usize, now: Timestamp) -> Self {
+    pub fn new(mut core: Core, interceptor: I, core_count: usize, now: Timestamp) -> Self {
+        core.set_core_count(core_count);
         Self {
             membership_generation: core.membership().generation(),
             clone_detector: CloneDetector::new(core.member()),
@@ -66,6 +69,7 @@ impl<R, I: Interceptor> Node<R, I> {
             admission: AdmissionControl::default(),
             pacer: BatchPacer::new(now, core_count),
             cpu_monitor: CpuMonitor::new(now),
+            wake_delay: WakeDelayMonitor::new(now),
             responders: foldhash::HashMap::default(),
             last_token: 0,
             outputs: VecDeque::new(),
@@ -91,6 +95,7 @@ impl<R, I: Interceptor> Node<R, I> {
         if self.cpu_monitor.poll_measurement(now, meters) {
             self.core.set_cpu_percent(self.cpu_monitor.cpu_percent());
         }
+        self.core.set_wake_delay(self.wake_delay.measure_delay(now));
         for rejected in self.admission.filter_inputs(now, inputs) {
             self.counters.admission_rejections += 1;
             if let Input::Request { responder, .. } = rejected {
@@ -140,6 +145,12 @@ impl<R, I: Interceptor> Node<R, I> {
 
     /// Call it after [`Self::poll_output`] has returned `None`.
     pub fn poll_wait(&mut self, now: Timestamp) -> Wait {
+        let wait = self.select_wait(now);
+        self.wake_delay.record_wait(now, wait);
+        wait
+    }
+
+    fn select_wait(&mut self, now: Timestamp) -> Wait {
         let (is_paced, next_iteration_at) =
             (self.iteration_interval > 0, self.iteration_started_at + self.iteration_interval);
         // The receipts then leave with this iteration's other messages, and not a whole interval later.

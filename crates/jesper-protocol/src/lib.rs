@@ -20,6 +20,7 @@ mod lease;
 mod lineage_pages;
 mod link_repair;
 mod liveness;
+mod machine_load;
 mod membership_check;
 pub mod message;
 mod owner_loads;
@@ -34,6 +35,7 @@ mod unlogged_heads;
 mod unsynced_commits;
 mod withheld_values;
 mod work_shares;
+mod writer_assignments;
 
 pub use self::core::Core;
 pub use context::Output;

@@ -19,6 +19,7 @@ pub enum PeerMessage {
     Shard(ShardId, ShardMessage),
     Gossip(GossipMessage),
     Ping,
+    /// A replica on a slow machine also sends it unasked.
     Pong(NodeLoad),
     /// The sender is shutting down; its lab's other nodes take over its shards.
     Leaving,
@@ -40,6 +41,12 @@ pub enum PeerMessage {
     DiskStalled,
     Lease(LeaseMessage),
     RepairScan(RepairScanMessage),
+    /// Within a lab. If the sender's table `is_complete`, the receiver returns its own later assignments.
+    WriterAssignments {
+        #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, WriterAssignment, _>")]
+        assignments: Vec<WriterAssignment>,
+        is_complete: bool,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -127,10 +134,33 @@ pub struct TakeoverRequest {
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NodeLoad {
-    /// The CPU utilization of the node's machine: the higher of the current and the mean one.
-    pub cpu_percent: u8,
+    /// `None` until the process has measured it.
+    pub machine: Option<MachineLoad>,
     /// The size of the shards that the node holds as a replica or learner.
     pub replica_bytes: u64,
+    /// Covers the node's [`WriterAssignment`]s.
+    pub assignment_hash: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct MachineLoad {
+    pub cpu_percent: u8,
+    pub core_count: u16,
+    /// The mean time by which the node's event loop wakes late, in microseconds.
+    pub wake_delay: u32,
+    /// The microseconds since the machine was last slow, or since the process started.
+    pub healthy_duration: u64,
+}
+
+/// Names the writer of one replica group of the sender's lab. Of two for one group, the greater applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct WriterAssignment {
+    pub group_id: u64,
+    pub epoch: u64,
+    pub writer: NodeId,
+    pub previous: NodeId,
+    /// The group's updates per second, if `previous` has made the assignment.
+    pub update_rate: u32,
 }
 
 /// The receipts that certify a head which the receiver already holds.
@@ -382,6 +412,7 @@ impl PeerMessage {
                 | Self::Ping
                 | Self::Pong(_)
                 | Self::Leaving
+                | Self::WriterAssignments { .. }
                 | Self::DiskStalled
                 | Self::Lease(_)
         )

@@ -64,6 +64,7 @@ pub(crate) struct Balancer {
 
 impl Balancer {
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &Gossip, shards: &mut Shards) {
+        context.machine.handle_tick(context.now, context.cpu_percent);
         self.mean_cpu_percent +=
             (f64::from(context.cpu_percent) - self.mean_cpu_percent) / CPU_AVERAGING_TICKS;
         let is_due = context.poll_interval(&mut self.period_started_at, BALANCING_PERIOD);
@@ -92,8 +93,11 @@ impl Balancer {
     }
 
     pub fn get_load(&self, context: &Context) -> NodeLoad {
-        let cpu_percent = context.cpu_percent.max(self.mean_cpu_percent as u8);
-        NodeLoad { cpu_percent, replica_bytes: self.reported_bytes }
+        NodeLoad {
+            machine: context.machine.get_reported_load(),
+            replica_bytes: self.reported_bytes,
+            assignment_hash: context.writer_assignments.hash(),
+        }
     }
 
     pub fn handle_load(&mut self, context: &mut Context, shards: &mut Shards, from: NodeId, load: NodeLoad) {
@@ -122,7 +126,11 @@ impl Balancer {
         }
         if self.may_delegate_writer
             && !context.is_on_same_host(&from)
-            && let Some(id) = self.select_delegated_shard(context, shards, load.cpu_percent)
+            && let Some(id) = self.select_delegated_shard(
+                context,
+                shards,
+                load.machine.map_or(0, |machine| machine.cpu_percent),
+            )
             && let Some(local) = shards.get_mut(&id)
         {
             self.may_delegate_writer = false;

@@ -29,11 +29,13 @@ use crate::{
     divergence::Divergences,
     lease::Lease,
     liveness::Urgency,
+    machine_load::MachineMonitor,
     membership_check::MembershipCheck,
     message::{PeerMessage, ShardMessage},
     receipt_cache::ReceiptCache,
     timer,
     unlogged_heads::UnloggedHeads,
+    writer_assignments::WriterAssignments,
 };
 
 const MAX_BALANCING_CPU_PERCENT: u8 = 50;
@@ -63,6 +65,8 @@ pub(crate) struct Context {
     pub new_successions: Vec<Arc<Succession>>,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
+    pub machine: MachineMonitor,
+    pub writer_assignments: WriterAssignments,
     /// By the id of this lab's replica group.
     pub commit_clocks: foldhash::HashMap<u64, CommitClock>,
     pub commit_pacer: CommitPacer,
@@ -106,6 +110,8 @@ impl Context {
             counters: Counters::default(),
             new_successions: Vec::new(),
             cpu_percent: 0,
+            machine: MachineMonitor::new(now),
+            writer_assignments: WriterAssignments::default(),
             commit_clocks: Default::default(),
             commit_pacer: Default::default(),
             is_stopping: false,

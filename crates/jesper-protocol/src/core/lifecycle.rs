@@ -81,6 +81,16 @@ impl Core {
         });
     }
 
+    /// Sets the number of CPU cores that the process may use.
+    pub fn set_core_count(&mut self, core_count: usize) {
+        self.context.machine.core_count = core_count.try_into().unwrap_or(u16::MAX);
+    }
+
+    /// Sets the mean time by which the event loop wakes late, in microseconds. Writers leave a machine where it is long.
+    pub fn set_wake_delay(&mut self, wake_delay: u64) {
+        self.context.machine.wake_delay = wake_delay;
+    }
+
     /// Makes `shard` join another replica group, if this node is its writer.
     pub fn request_group_change(&mut self, shard: &ShardId, group: ReplicaGroupId) {
         if let Some(local) = self.shards.get_mut(shard) {
@@ -131,7 +141,7 @@ impl Core {
             if let Some(parent) = self.shards.remove(&succession.parent()) {
                 self.replace_parent(parent, &succession, &successors);
             }
-            successors.iter().for_each(|shard| self.assign_roles(shard));
+            self.assign_roles(&successors);
         }
     }
 
@@ -178,7 +188,8 @@ impl Core {
             self.active_at = context.now;
             shards.extend(context.shard_registry.list_shards(&context.me.node.lab, &KeyRange::full()));
         }
-        shards.iter().for_each(|shard| self.assign_roles(shard));
+        self.assign_roles(&shards);
+        self.review_assigned_groups();
         if self.context.poll_interval(&mut self.lifecycle.probed_at, BACKGROUND_PROBE_INTERVAL) {
             self.probe_random_peers();
         }
@@ -190,16 +201,37 @@ impl Core {
         shard.map_or_else(Vec::new, |shard| self.context.membership.list_writers(&shard.descriptor))
     }
 
-    /// Opens `shard` if this node is one of its replicas or its preferred writer.
-    fn assign_roles(&mut self, shard: &Arc<Shard>) {
-        let me = self.context.me.node;
-        if self.context.shard_registry.is_sealed(&shard.id) {
+    /// Updates the roles in the groups that have a new assigned writer.
+    pub(super) fn review_assigned_groups(&mut self) {
+        let context = &mut self.context;
+        let group_ids = std::mem::take(&mut context.writer_assignments.changed_group_ids);
+        if group_ids.is_empty() {
             return;
         }
-        let is_preferred = shard.descriptor.owner == me.lab
-            && LocalShard::find_preferred_writer(&self.context, &shard.descriptor) == Some(me);
-        if is_preferred || shard.descriptor.has_replica_node(&me) || self.shards.contains_key(&shard.id) {
-            self.open_shard(shard).set_preferred(is_preferred);
+        let lab = context.me.node.lab;
+        // Listing a lab's shards reads them from the disk, which only a node that may have to open some needs.
+        let mut shards = match group_ids.iter().all(|id| context.has_other_assigned_writer(*id)) {
+            true => self.shards.values().map(|local| local.shard.clone()).collect(),
+            false => context.shard_registry.list_shards(&lab, &KeyRange::full()),
+        };
+        shards.retain(|shard| shard.descriptor.owner == lab && group_ids.contains(&shard.descriptor.slot.id));
+        self.assign_roles(&shards);
+    }
+
+    /// Opens those of `shards` of which this node is a replica or the preferred writer.
+    fn assign_roles(&mut self, shards: &[Arc<Shard>]) {
+        let (me, mut preferred_writers) = (self.context.me.node, BTreeMap::new());
+        for shard in shards {
+            let descriptor = &shard.descriptor;
+            if self.context.shard_registry.is_sealed(&shard.id) {
+                continue;
+            }
+            let find_writer = || self.context.find_preferred_writer(descriptor);
+            let is_preferred = descriptor.owner == me.lab
+                && *preferred_writers.entry(descriptor.slot.id).or_insert_with(find_writer) == Some(me);
+            if is_preferred || descriptor.has_replica_node(&me) || self.shards.contains_key(&shard.id) {
+                self.open_shard(shard).set_preferred(is_preferred);
+            }
         }
     }
 

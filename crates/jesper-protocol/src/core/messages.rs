@@ -48,6 +48,10 @@ impl Core {
                 context.send_message(from, PeerMessage::Pong(self.balancer.get_load(context)))
             }
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
+            PeerMessage::WriterAssignments { assignments, is_complete } => {
+                context.handle_assignments(from, &assignments, is_complete);
+                self.review_assigned_groups();
+            }
             PeerMessage::DiskStalled => context.peers.disk_stalls.record_notice(from, context.now),
             PeerMessage::Lease(message) => context.handle_lease_message(from, message),
             PeerMessage::RepairScan(message) => {
@@ -116,6 +120,11 @@ impl Core {
             && !self.lifecycle.invitations.admit_invitation(&mut self.context, from, &shard)
         {
             return;
+        }
+        if matches!(message, ShardMessage::Probe(_))
+            && let Some(local) = self.shards.get(&id).filter(|local| local.descriptor().owner == from.lab)
+        {
+            self.context.send_group_assignment(from, local.descriptor());
         }
         if !self.shards.contains_key(&id) {
             let Some(shard) = self.context.shard_registry.get_shard(&id) else {

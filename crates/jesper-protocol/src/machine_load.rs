@@ -1,0 +1,129 @@
+//! Estimates how long input waits on this node's machine. Writers and replicas leave a machine where that is long
+//! (journal/writer-placement.md).
+
+#![allow(dead_code)]
+
+use jesper_types::Timestamp;
+
+use crate::{MILLISECOND, SECOND, message::MachineLoad, timer::has_elapsed};
+
+/// A machine is slow from this expected delay on. A write waits for its writer's machine about four times.
+pub(crate) const SLOW_DELAY: u64 = 8 * MILLISECOND;
+/// The queueing delay at a CPU utilization of 50%.
+const SERVICE_TIME: f64 = 1500.0;
+/// A higher utilization says no more about the length of the queue.
+const MAX_CPU_PERCENT: f64 = 97.0;
+/// Single seconds vary by more than machines differ.
+const CPU_AVERAGING_TIME: u64 = 3 * SECOND;
+/// A younger process has not measured its machine yet.
+const MIN_UPTIME: u64 = 4 * SECOND;
+/// A writer's CPU time per commit and per update, in microseconds, including the kernel's time for the packets.
+const COMMIT_CPU_TIME: u64 = 1500;
+const UPDATE_CPU_TIME: u64 = 300;
+const MAX_COMMITS_PER_SECOND: u64 = 25;
+
+pub(crate) struct MachineMonitor {
+    /// The mean time by which the event loop wakes late, in microseconds.
+    pub wake_delay: u64,
+    pub core_count: u16,
+    cpu_percent: u8,
+    mean_cpu_percent: f64,
+    started_at: Timestamp,
+    ticked_at: Timestamp,
+    is_slow: bool,
+    /// When `is_slow` last changed.
+    changed_at: Timestamp,
+}
+
+impl MachineMonitor {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            cpu_percent: 0,
+            wake_delay: 0,
+            core_count: 1,
+            mean_cpu_percent: 0.0,
+            started_at: now,
+            ticked_at: now,
+            is_slow: false,
+            changed_at: now,
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Timestamp, cpu_percent: u8) {
+        self.cpu_percent = cpu_percent;
+        let elapsed = now.abs_diff(std::mem::replace(&mut self.ticked_at, now));
+        let share = elapsed as f64 / (elapsed + CPU_AVERAGING_TIME) as f64;
+        self.mean_cpu_percent += (f64::from(self.cpu_percent) - self.mean_cpu_percent) * share;
+        let is_slow = self.get_lasting_load().estimate_delay(0.0) >= SLOW_DELAY;
+        if std::mem::replace(&mut self.is_slow, is_slow) != is_slow {
+            self.changed_at = now;
+        }
+    }
+
+    pub fn get_slow_since(&self) -> Option<Timestamp> {
+        self.is_slow.then_some(self.changed_at)
+    }
+
+    /// Returns the load with the lower of the current and the mean utilization, so that work leaves only a lasting one.
+    pub fn get_lasting_load(&self) -> MachineLoad {
+        self.build_load(self.cpu_percent.min(self.mean_cpu_percent as u8))
+    }
+
+    /// Returns the load with the higher of the two, which decides whether this node gets work.
+    pub fn get_reported_load(&self) -> Option<MachineLoad> {
+        has_elapsed(self.ticked_at, self.started_at, MIN_UPTIME)
+            .then(|| self.build_load(self.cpu_percent.max(self.mean_cpu_percent as u8)))
+    }
+
+    fn build_load(&self, cpu_percent: u8) -> MachineLoad {
+        MachineLoad {
+            cpu_percent,
+            core_count: self.core_count,
+            wake_delay: self.wake_delay.try_into().unwrap_or(u32::MAX),
+            healthy_duration: if self.is_slow { 0 } else { self.ticked_at.abs_diff(self.changed_at) },
+        }
+    }
+}
+
+impl MachineLoad {
+    /// Returns the expected delay of an input in microseconds, once the machine's load has grown by `added_cores`.
+    pub(crate) fn estimate_delay(&self, added_cores: f64) -> u64 {
+        let added_percent = 100.0 * added_cores / f64::from(self.core_count.max(1));
+        let percent = (f64::from(self.cpu_percent) + added_percent).clamp(0.0, MAX_CPU_PERCENT);
+        u64::from(self.wake_delay) + (SERVICE_TIME * percent / (100.0 - percent)) as u64
+    }
+}
+
+/// Returns the cores that the writer of a group with `update_rate` uses. A node uses at most one.
+pub(crate) fn estimate_writer_cores(update_rate: u32) -> f64 {
+    let update_rate = u64::from(update_rate);
+    let cpu_time = update_rate.min(MAX_COMMITS_PER_SECOND) * COMMIT_CPU_TIME + update_rate * UPDATE_CPU_TIME;
+    cpu_time.min(SECOND) as f64 / SECOND as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn machine_is_slow_with_a_lasting_high_utilization_or_with_late_wakeups() {
+        for (cpu_percent, wake_delay_ms, seconds, expected) in
+            [(100, 0, 3, false), (100, 0, 7, true), (80, 1, 60, false), (10, 9, 1, true), (70, 5, 60, true)]
+        {
+            let mut monitor = MachineMonitor::new(0);
+            monitor.wake_delay = wake_delay_ms * MILLISECOND;
+            (1..=10 * seconds).for_each(|tick| monitor.handle_tick(tick * SECOND / 10, cpu_percent));
+            let is_slow = monitor.get_slow_since().is_some();
+            assert_eq!(is_slow, expected, "{cpu_percent}% and {wake_delay_ms} ms for {seconds} s");
+        }
+    }
+
+    #[test]
+    fn a_group_saturates_only_a_machine_with_few_cores() {
+        let delays = [1, 16].map(|core_count| {
+            let load = MachineLoad { cpu_percent: 40, core_count, ..MachineLoad::default() };
+            load.estimate_delay(estimate_writer_cores(5000)) >= SLOW_DELAY
+        });
+        assert_eq!(delays, [true, false]);
+    }
+}
