@@ -6,6 +6,7 @@ mod abandoned;
 mod ancestor_state;
 mod anti_entropy;
 mod catch_up;
+mod commit_pipeline;
 mod delegation;
 mod donors;
 mod election;

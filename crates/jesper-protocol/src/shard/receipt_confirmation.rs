@@ -46,7 +46,7 @@ impl LocalShard {
     ) {
         let Some(index) = self.find_node_index(&from) else { return };
         let receipts = match self.role.as_writer_mut() {
-            Some(writer) => writer.find_receipts(counter),
+            Some(writer) => writer.pipeline.find_receipts(counter),
             None => self.tail.reported_receipts.as_mut().and_then(|reported| reported.find_receipts(counter)),
         };
         if let Some(receipts) = receipts {

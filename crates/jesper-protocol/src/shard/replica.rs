@@ -135,7 +135,7 @@ impl LocalShard {
 
     pub fn handle_own_receipt(&mut self, context: &mut Context, counter: Counter, receipt: Receipt) {
         if let Some(writer) = self.role.as_writer_mut() {
-            if let Some(receipts) = writer.find_receipts(counter) {
+            if let Some(receipts) = writer.pipeline.find_receipts(counter) {
                 receipts.add_receipt(receipt, ReceiptKind::Own);
             }
             return;

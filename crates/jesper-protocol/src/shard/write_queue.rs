@@ -291,7 +291,7 @@ impl LocalShard {
     fn has_expired(&self, context: &Context, write: &QueuedWrite) -> bool {
         // Commits pass a write that waits for the disk, so their certificates are no progress for it.
         let writer = self.role.as_writer().filter(|_| !ReadTicket::is_pending(&write.ticket));
-        let waiting_since = write.received_at.max(writer.map_or(0, |writer| writer.certified_at));
+        let waiting_since = write.received_at.max(writer.map_or(0, |writer| writer.pipeline.certified_at()));
         context.has_elapsed(waiting_since, self.get_write_timeout(context))
     }
 

@@ -1,37 +1,30 @@
-//! The writer: pipelines commits, collects receipts and answers clients with certificates. Its state
-//! lives in memory only, so a term never outlives the process that started it.
+//! The writer's part of a put. [`LocalShard::stage_commit`] takes it from the write queue, [`LocalShard::publish_commit`]
+//! sends the signed commit and adds it to the [`CommitPipeline`], and [`LocalShard::certify_commits`] answers the client.
+//! This state lives in memory only, so a term never outlives the process that started it.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
-use jesper_store::{AppliedBatch, CommitError, ExpiryWalks, StagedCommit};
+use jesper_store::{CommitError, ExpiryWalks, StagedCommit};
 use jesper_types::{wire::*, *};
 
 use super::{
     LocalShard,
+    commit_pipeline::{CommitPipeline, PendingCommit},
     former_writers::LatestRemoval,
     handover::DeferredPrepare,
     read_barriers::ReadBarriers,
     receipt_confirmation::request_receipt_confirmations,
-    receipt_set::{ReceiptKind, ReceiptSet},
+    receipt_set::ReceiptSet,
     reconfiguration::Reconfiguration,
     retries::RecentRequests,
     role::Role,
 };
 use crate::{
-    MILLISECOND, SECOND,
     context::Context,
     message::{CertificateNotice, ShardMessage},
     peer_latency::MAX_TIMED_COMMIT_BYTES,
     work_shares::CONTINUATION_DELAY,
 };
-
-const MAX_PIPELINE_LENGTH: usize = 16;
-/// A replica that fills must complete all commits in flight from its reserve of 8 MiB, or they block reads and purges.
-const MAX_PIPELINE_BYTES: usize = (8 << 20) - (512 << 10);
-/// The largest commit of values up to the 1 MiB of a chunk.
-const MAX_CHUNK_COMMIT_BYTES: usize = 3 << 20;
-const RETRANSMIT_INTERVAL: u64 = 400 * MILLISECOND;
-const CERTIFICATE_DELAY: u64 = SECOND;
 
 pub(super) struct Writer {
     pub term: Term,
@@ -43,16 +36,9 @@ pub(super) struct Writer {
     pub latest_removal: LatestRemoval,
     pub deferred_prepare: Option<DeferredPrepare>,
     pub read_barriers: ReadBarriers,
-    pipeline: VecDeque<PendingCommit>,
+    pub pipeline: CommitPipeline,
     /// The next commit with its tokens, while its expiries need further steps.
     unfinished_commit: Option<(CommitBody, Vec<u64>, ExpiryWalks)>,
-    /// A certificate that no message has carried yet, with the time at which it formed.
-    unsent_certificate: Option<(CertificateNotice, Timestamp)>,
-    /// Per replica, the sequence up to which its waiting reads need certificates at once.
-    awaited_sequences: [Option<u64>; REPLICA_COUNT],
-    retransmitted_at: Timestamp,
-    /// A write's timeout restarts at each earlier commit's certificate, because a slow link carries them in turn.
-    pub certified_at: Timestamp,
 }
 
 /// A commit whose head awaits the node's batch signature.
@@ -62,28 +48,9 @@ pub(crate) struct UnsignedCommit {
     tokens: Vec<u64>,
 }
 
-struct PendingCommit {
-    commit: Arc<Commit>,
-    head_hash: Hash,
-    batch: AppliedBatch,
-    tokens: Vec<u64>,
-    /// Unverified until there are enough of them.
-    receipts: ReceiptSet,
-    /// The replicas' comparison nonces that were known at `signed_at`.
-    comparison_nonces: [Option<u64>; REPLICA_COUNT],
-    required_count: usize,
-    byte_count: usize,
-    signed_at: Timestamp,
-}
-
 impl Writer {
-    pub fn find_receipts(&mut self, counter: Counter) -> Option<&mut ReceiptSet> {
-        self.find_pending_commit(counter).map(|pending| &mut pending.receipts)
-    }
-
-    /// Returns the number of receipts that the next certificate needs. A forced seal needs fewer than four.
     pub fn get_required_count(&self) -> usize {
-        self.pipeline.front().map_or(QUORUM_SIZE, |pending| pending.required_count)
+        self.pipeline.get_required_count()
     }
 
     pub fn has_commits_in_flight(&self) -> bool {
@@ -91,38 +58,11 @@ impl Writer {
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
-        self.has_waited_for_certificate(context, RETRANSMIT_INTERVAL)
+        self.pipeline.is_stalled(context.now)
     }
 
-    /// Returns whether the oldest commit in flight was signed at least `duration` ago.
     pub fn has_waited_for_certificate(&self, context: &Context, duration: u64) -> bool {
-        self.pipeline.front().is_some_and(|pending| context.has_elapsed(pending.signed_at, duration))
-    }
-
-    /// Returns the index of the last commit that has enough receipts.
-    fn find_certifiable(&self) -> Option<usize> {
-        self.pipeline.iter().rposition(|pending| pending.find_quorum().is_some())
-    }
-
-    fn find_pending_commit(&mut self, counter: Counter) -> Option<&mut PendingCommit> {
-        self.pipeline.iter_mut().find(|pending| pending.commit.head.counter == counter)
-    }
-}
-
-impl PendingCommit {
-    fn find_quorum(&self) -> Option<impl Iterator<Item = &Receipt>> {
-        self.receipts.find_quorum(self.required_count)
-    }
-
-    /// Returns the replicas' signatures in the quorum.
-    fn list_signatures<'a>(
-        &'a self,
-        descriptor: &'a Descriptor,
-    ) -> impl Iterator<Item = (ReceiptPayload, &'a Receipt)> {
-        self.find_quorum().into_iter().flatten().filter_map(|receipt| {
-            let member = *descriptor.replicas.get(usize::from(receipt.member_index))?;
-            Some((ReceiptPayload { head_hash: self.head_hash, member }, receipt))
-        })
+        self.pipeline.has_waited_for_certificate(context.now, duration)
     }
 }
 
@@ -139,14 +79,10 @@ impl LocalShard {
             reconfiguration: Reconfiguration::default(),
             update_count: 0,
             latest_removal: LatestRemoval::new(context.now),
-            pipeline: VecDeque::new(),
+            pipeline: CommitPipeline::new(context.now),
             unfinished_commit: None,
-            unsent_certificate: None,
-            awaited_sequences: [None; REPLICA_COUNT],
             deferred_prepare: None,
             read_barriers: ReadBarriers::default(),
-            retransmitted_at: context.now,
-            certified_at: context.now,
         }));
     }
 
@@ -157,8 +93,7 @@ impl LocalShard {
     pub fn has_pending_writes(&self) -> bool {
         !self.queue.is_empty()
             || self.role.as_writer().is_some_and(|writer| {
-                writer.unfinished_commit.is_some()
-                    || writer.pipeline.iter().any(|pending| !pending.tokens.is_empty())
+                writer.unfinished_commit.is_some() || writer.pipeline.has_unanswered_writes()
             })
     }
 
@@ -189,8 +124,8 @@ impl LocalShard {
 
     /// Sends the latest certificate, unless a commit has carried it.
     pub fn send_unsent_certificate(&mut self, context: &mut Context) {
-        if let Some((notice, _)) =
-            self.role.as_writer_mut().and_then(|writer| writer.unsent_certificate.take())
+        if let Some(notice) =
+            self.role.as_writer_mut().and_then(|writer| writer.pipeline.take_unsent_certificate())
         {
             self.send_to_peers(context, &ShardMessage::Certificate(notice));
         }
@@ -238,10 +173,10 @@ impl LocalShard {
         };
         let learners = self.list_learners();
         let writer = self.role.as_writer_mut().expect("a staged commit is published before any other input");
-        let certificate = writer.unsent_certificate.take().map(|(notice, _)| notice);
+        let certificate = writer.pipeline.take_unsent_certificate();
         let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
         let message = ShardMessage::Append { commit: commit.clone(), certificate };
-        writer.pipeline.push_back(PendingCommit {
+        writer.pipeline.push_commit(PendingCommit {
             commit,
             head_hash,
             batch,
@@ -267,37 +202,20 @@ impl LocalShard {
 
     /// Adds the signatures that [`Self::certify_commits`] will verify.
     pub fn collect_receipt_claims(&self, context: &Context, claims: &mut Vec<Claim>) {
-        if let Some(writer) = self.role.as_writer()
-            && let Some(index) = writer.find_certifiable()
-        {
-            let signatures = writer.pipeline[index].list_signatures(self.descriptor());
-            claims.extend(signatures.map(|(payload, receipt)| {
-                context.verifier.create_claim(&payload.member.node.key, &payload, &receipt.signature)
-            }));
+        if let Some(writer) = self.role.as_writer() {
+            claims.extend(writer.pipeline.list_claims(self.descriptor(), &context.verifier));
         }
     }
 
     pub fn certify_commits(&mut self, context: &mut Context) {
-        while let Some(writer) = self.role.as_writer_mut()
-            && let Some(index) = writer.find_certifiable()
+        let Some(writer) = self.role.as_writer_mut() else { return };
+        if let Some(certified) = writer.pipeline.build_certificate(&self.shard.descriptor, &context.verifier)
         {
-            let pending = &mut writer.pipeline[index];
-            let invalid = pending.list_signatures(&self.shard.descriptor).find(|(payload, receipt)| {
-                context
-                    .verifier
-                    .verify_detached(&payload.member.node.key, payload, &receipt.signature)
-                    .is_err()
-            });
-            if let Some(member_index) = invalid.map(|(_, receipt)| receipt.member_index) {
-                pending.receipts.remove_receipt(member_index);
-                continue;
-            }
-            let mut receipts = Vec::from_iter(pending.find_quorum().into_iter().flatten().cloned());
-            receipts.sort_unstable_by_key(|receipt| receipt.member_index);
-            let certified = Arc::new(CertifiedHead { head: pending.commit.head.clone(), receipts });
-            self.complete_commits(context, certified);
+            self.complete_commits(context, Arc::new(certified));
         }
-        for pending in self.role.as_writer_mut().into_iter().flat_map(|writer| &mut writer.pipeline) {
+        for pending in
+            self.role.as_writer_mut().into_iter().flat_map(|writer| writer.pipeline.list_commits_mut())
+        {
             let PendingCommit { commit, receipts, required_count, .. } = pending;
             request_receipt_confirmations(
                 context,
@@ -327,16 +245,10 @@ impl LocalShard {
         receipt: Receipt,
         comparison_nonce: Option<u64>,
     ) {
-        let index = usize::from(receipt.member_index);
-        if self.find_node_index(&from) == Some(index)
-            && let Some(pending) =
-                self.role.as_writer_mut().and_then(|writer| writer.find_pending_commit(counter))
+        if self.find_node_index(&from) == Some(usize::from(receipt.member_index))
+            && let Some(writer) = self.role.as_writer_mut()
         {
-            let is_timely =
-                comparison_nonce.is_some() && comparison_nonce == pending.comparison_nonces[index];
-            pending
-                .receipts
-                .add_receipt(receipt, if is_timely { ReceiptKind::Timely } else { ReceiptKind::Late });
+            writer.pipeline.add_replica_receipt(counter, receipt, comparison_nonce);
         }
     }
 
@@ -353,7 +265,7 @@ impl LocalShard {
                 ShardMessage::Certificate(CertificateNotice::from(&**certified)),
             );
         } else if let Some(writer) = self.role.as_writer_mut() {
-            writer.awaited_sequences[index] = writer.awaited_sequences[index].max(Some(sequence));
+            writer.pipeline.add_certificate_request(index, sequence);
         }
     }
 
@@ -363,7 +275,7 @@ impl LocalShard {
         for token in writer.unfinished_commit.into_iter().flat_map(|(_, tokens, _)| tokens) {
             context.send_refusal(token, Refusal::NotWriter { hint: None });
         }
-        for pending in writer.pipeline {
+        for pending in writer.pipeline.into_commits() {
             context.budgets.pending_write_bytes -= pending.byte_count;
             pending
                 .tokens
@@ -377,18 +289,9 @@ impl LocalShard {
         let timeout = self.role.is_writer().then(|| self.get_write_timeout(context));
         let Some((writer, timeout)) = self.role.as_writer_mut().zip(timeout) else { return };
         writer.recent_requests.handle_tick(context);
-        let is_certificate_due = writer.unsent_certificate.as_ref().is_some_and(|(_, certified_at)| {
-            context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping
-        });
-        if writer.is_stalled(context)
-            && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL)
-        {
-            writer.pipeline.iter_mut().for_each(|pending| pending.receipts.reset_requests());
-            let expired = writer
-                .pipeline
-                .iter_mut()
-                .filter(|pending| context.has_elapsed(pending.signed_at.max(writer.certified_at), timeout));
-            for token in expired.flat_map(|pending| std::mem::take(&mut pending.tokens)).collect::<Vec<_>>() {
+        let is_certificate_due = writer.pipeline.is_certificate_overdue(context.now) || context.is_stopping;
+        if writer.pipeline.poll_retransmission(context.now) {
+            for token in writer.pipeline.take_expired_tokens(context.now, timeout) {
                 context.send_refusal(token, Refusal::OutcomeUnknown(self.describe_missing_quorum(context)));
             }
             // A probe makes a replica fetch what it lacks and repeat its last receipt.
@@ -404,12 +307,7 @@ impl LocalShard {
 
     fn can_commit(&self, context: &Context) -> bool {
         self.role.as_writer().is_some_and(|writer| {
-            let byte_counts = writer.pipeline.iter().map(|pending| pending.byte_count);
-            let next_commit_bytes = byte_counts.clone().fold(MAX_CHUNK_COMMIT_BYTES, usize::max);
-            writer.pipeline.len() < MAX_PIPELINE_LENGTH
-                && byte_counts.sum::<usize>() + next_commit_bytes <= MAX_PIPELINE_BYTES
-                && writer.deferred_prepare.is_none()
-                && !self.is_sealed(context)
+            writer.pipeline.has_capacity() && writer.deferred_prepare.is_none() && !self.is_sealed(context)
         })
     }
 
@@ -461,12 +359,10 @@ impl LocalShard {
 
     fn complete_commits(&mut self, context: &mut Context, certified: Arc<CertifiedHead>) {
         let Some(writer) = self.role.as_writer_mut() else { return };
-        let counter = certified.head.counter;
         let notice = CertificateNotice::from(&*certified);
-        let is_term_start = certified.head.kind == HeadKind::TermStart;
-        for (awaited, replica) in writer.awaited_sequences.iter_mut().zip(&self.shard.descriptor.replicas) {
-            if awaited.is_some() || is_term_start {
-                awaited.take_if(|sequence| *sequence <= counter.sequence);
+        let requests = writer.pipeline.take_certificate_requests(notice.counter.sequence);
+        for (has_request, replica) in requests.into_iter().zip(&self.shard.descriptor.replicas) {
+            if has_request || certified.head.kind == HeadKind::TermStart {
                 context.send_shard_message(
                     replica.node,
                     self.shard.id,
@@ -474,9 +370,7 @@ impl LocalShard {
                 );
             }
         }
-        (writer.unsent_certificate, writer.certified_at) = (Some((notice, context.now)), context.now);
-        let count = writer.pipeline.partition_point(|pending| pending.commit.head.counter <= counter);
-        let completed: Vec<_> = writer.pipeline.drain(..count).collect();
+        let completed = writer.pipeline.complete_commits(notice, context.now);
         let update_count: u64 = completed.iter().map(|pending| pending.batch.headers.len() as u64).sum();
         writer.update_count += update_count;
         completed.iter().for_each(|pending| writer.latest_removal.record_certified_commit(&pending.commit));
