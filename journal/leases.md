@@ -38,8 +38,6 @@ would miss. With 15 s, a renewal starts 11 s before the expiry. The upper bound 
 ## What does not wait
 
 - A forced seal after new disks alone, or with one retired replica. A node with a new incarnation has ended the old one itself, and one retired replica makes no read quorum with a liar and a former writer.
-- A process in its first period, if a node of the shard's owner answers. Otherwise three restarted replicas and their writer would need half of the pool. So retired replicas that restart beside
-  a node of the owner which missed the retirement can still vote for one period.
 
 ## Checks
 
@@ -51,5 +49,19 @@ The scenario `retire_running_replicas` fails on 6 of 6 seeds without the expiry,
 A model that did not write this reviewed it. A lying directory node renews only its own lab's replicas, of which a shard has one. Both exceptions in the guarantees are real:
 
 - By reading, retired nodes count in their own lists. Four of six one-node labs therefore renew each other's leases for ever. The bug's proof covers that case, because they are most of the pool that they know.
-- Four retired replicas that restart beside a node of the owner vote with their old counter after the seal: `restart_retired_replicas_beside_owner`, expected to fail, does so on 4 of 4 seeds.
-  That node's own lease has expired by then, so it could decline to stand in for one. That leaves the case in which it restarts too. Only a lease at every start closes both, and a start then needs half of the pool. Neither is built.
+- Four retired replicas that restarted beside a node of the owner voted with their old counter after the seal, on 4 of 4 seeds of `restart_retired_replicas_beside_owner`. The next section removes that exception.
+
+## A lease at every start
+
+At first a process in its first period needed no lease if a node of the shard's owner answered, or if the shard had no commit. That let three restarted replicas and their writer serve without half of the pool.
+
+| Option | Result |
+|---|---|
+| The owner's node stands in only while it has a lease itself | Its lease says nothing about another lab's retirements, and it can restart too |
+| Store the lease across a restart | Needs a clock that survives a reboot, and wall clocks must not decide safety |
+| **No exception** | Chosen. It deletes a state of each shard, a probe, and the clause for an empty shard, which had the same flaw: four retired replicas could prove a later write absent |
+
+The cost: a replica that restarts while it is cut off from half of the directory nodes stops voting at once, instead of up to ten minutes later. The model never had the exception; its mutation `renew-by-owner` is this bug.
+
+Every start now waits for the exchange, so a new process retries after 0.2 s instead of 1 s, with a doubling interval, and sends 16 requests per tick instead of two.
+With 180 directory nodes that is 0.6 s instead of 4.7 s (calculated).

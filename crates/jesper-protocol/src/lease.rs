@@ -12,7 +12,7 @@ use jesper_types::{
 };
 
 use crate::{
-    SECOND,
+    MILLISECOND, SECOND,
     context::Context,
     message::{LeaseMessage, PeerMessage},
 };
@@ -20,7 +20,12 @@ use crate::{
 /// An answer is renewed after this fraction of the period, and a lease from the own lab after twice as long.
 const RENEWAL_DIVISOR: u64 = 8;
 const RETRY_INTERVAL: u64 = SECOND;
-const MAX_POOL_REQUESTS_PER_TICK: usize = 2;
+/// The retry interval of a new process, whose peers may be starting too. It doubles up to [`RETRY_INTERVAL`].
+const FIRST_RETRY_INTERVAL: u64 = 200 * MILLISECOND;
+const MAX_RENEWALS_PER_TICK: usize = 2;
+/// The limit for the first [`URGENT_DURATION`] of a process without a lease, whose replicas wait for the answers.
+const MAX_URGENT_REQUESTS_PER_TICK: usize = 16;
+const URGENT_DURATION: u64 = 10 * SECOND;
 /// A node asks other labs itself once its own lab's directory nodes have been silent for this long.
 const OWN_LAB_TIMEOUT: u64 = 3 * SECOND;
 
@@ -33,8 +38,6 @@ pub(crate) struct Lease {
     own_lab_requested_at: Timestamp,
     /// The time of the first request since a directory node of the own lab last answered.
     own_lab_silent_since: Option<Timestamp>,
-    /// A replica of this process cannot join quorums before the first lease.
-    pub is_awaited: bool,
 }
 
 #[derive(Default)]
@@ -55,7 +58,6 @@ impl Lease {
             directory_nodes: BTreeMap::new(),
             own_lab_requested_at: 0,
             own_lab_silent_since: None,
-            is_awaited: false,
         }
     }
 }
@@ -65,11 +67,10 @@ impl Context {
         self.now < self.lease.expires_at
     }
 
-    /// In the first period of a process, a message from a shard's owner can take the place of a lease.
-    pub fn has_lease_expired(&self) -> bool {
-        !self.has_lease()
-            && self.has_elapsed(self.lease.started_at, self.membership.limits().get_lease_period_us())
-            && is_enforced(Rule::ExpireLease)
+    /// Returns whether this node's replicas must stay out of quorums. Every process starts without a lease.
+    pub fn lacks_lease(&self) -> bool {
+        let rule = if self.lease.expires_at == 0 { Rule::ExcludeRetirement } else { Rule::ExpireLease };
+        !self.has_lease() && is_enforced(rule)
     }
 
     /// Returns whether this process has had a whole period to learn the pool's state, and is not cut off from it.
@@ -87,17 +88,13 @@ impl Context {
         if self.now + (RENEWAL_DIVISOR - 2) * renewal_interval < self.lease.expires_at {
             return;
         }
-        if self.has_elapsed(self.lease.own_lab_requested_at, RETRY_INTERVAL) {
+        if self.has_elapsed(self.lease.own_lab_requested_at, self.get_lease_retry_interval()) {
             self.lease.own_lab_requested_at = self.now;
             self.lease.own_lab_silent_since.get_or_insert(self.now);
             own_nodes.into_iter().for_each(|node| self.send_lease_request(node));
         }
         // The delay keeps a pool's start from connecting every node to other labs' directory nodes.
-        let is_needed =
-            self.lease.is_awaited || self.has_elapsed(self.lease.started_at, 2 * renewal_interval);
-        if is_needed
-            && self.lease.own_lab_silent_since.is_some_and(|time| self.has_elapsed(time, OWN_LAB_TIMEOUT))
-        {
+        if self.lease.own_lab_silent_since.is_some_and(|time| self.has_elapsed(time, OWN_LAB_TIMEOUT)) {
             self.request_pool_answers(renewal_interval);
         }
     }
@@ -154,8 +151,9 @@ impl Context {
     fn request_pool_answers(&mut self, renewal_interval: u64) {
         let nodes = Vec::from_iter(self.list_all_directory_nodes());
         let (now, me) = (self.now, self.me.node);
+        let answer_timeout = self.get_lease_retry_interval();
         let has_fresh_lease = now + (RENEWAL_DIVISOR - 2) * renewal_interval < self.lease.expires_at;
-        let retry_interval = if has_fresh_lease { renewal_interval } else { RETRY_INTERVAL };
+        let retry_interval = if has_fresh_lease { renewal_interval } else { answer_timeout };
         let (mut missing_count, mut candidates) = (nodes.len() / 2 + 1 + DIRECTORY_NODE_COUNT, Vec::new());
         for node in nodes {
             let (requested_at, confirmed_at) = self
@@ -165,7 +163,7 @@ impl Context {
                 .map_or((0, 0), |exchange| (exchange.requested_at, exchange.confirmed_at));
             if node == me
                 || !self.has_elapsed(confirmed_at, renewal_interval)
-                || !self.has_elapsed(requested_at, RETRY_INTERVAL)
+                || !self.has_elapsed(requested_at, answer_timeout)
             {
                 missing_count = missing_count.saturating_sub(1);
             } else if confirmed_at >= requested_at || self.has_elapsed(requested_at, retry_interval) {
@@ -178,10 +176,17 @@ impl Context {
             return;
         }
         candidates.sort_unstable();
-        for (.., node) in candidates.into_iter().take(missing_count.min(MAX_POOL_REQUESTS_PER_TICK)) {
+        // A node that stays cut off returns to the lower rate.
+        let is_urgent = !self.has_lease() && !self.has_elapsed(self.lease.started_at, URGENT_DURATION);
+        let max_count = if is_urgent { MAX_URGENT_REQUESTS_PER_TICK } else { MAX_RENEWALS_PER_TICK };
+        for (.., node) in candidates.into_iter().take(missing_count.min(max_count)) {
             self.lease.directory_nodes.entry(node).or_default().requested_at = now;
             self.send_lease_request(node);
         }
+    }
+
+    fn get_lease_retry_interval(&self) -> u64 {
+        ((self.now - self.lease.started_at) / 2).clamp(FIRST_RETRY_INTERVAL, RETRY_INTERVAL)
     }
 
     fn send_lease_request(&mut self, to: NodeId) {

@@ -1,7 +1,7 @@
-//! Two checks that a started replica passes before it joins quorums, in addition to its recovery.
+//! The comparison of logs that a started replica passes before it joins quorums, in addition to its recovery and its lease.
 //!
-//! Recovery needs only three other members. With the replica, they can all lack a saved write if two have an old disk,
-//! or if they were retired while they were down. A restored disk can equal one that never had the later writes, so
+//! Recovery needs only three other members. With the replica, they can all lack a saved write if two have an old disk.
+//! A restored disk can equal one that never had the later writes, so
 //! every process starts with unverified logs, also for the shards that its store lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,8 +20,6 @@ use crate::{
 };
 
 const REQUEST_INTERVAL: u64 = 400 * MILLISECOND;
-/// After this many requests to the owner's nodes, the replica waits for a lease.
-const OWNER_REQUEST_COUNT: usize = 3;
 /// The value of a shard's metadata entry while `is_copy_erased` holds. Format versions 3 and 4 also have empty ones.
 const ERASED_COPY_MARK: &[u8] = &[1];
 
@@ -33,7 +31,6 @@ pub(crate) struct Rejoin {
     pub(super) is_copy_erased: bool,
     /// The log is verified, but an earlier process may have signed in a successor, whose members can differ.
     may_have_joined_successor: bool,
-    may_be_retired: bool,
     /// This node is neither a replica nor a node of the owner.
     is_learner: bool,
     log_states: BTreeMap<NodeId, LogState>,
@@ -45,14 +42,13 @@ pub(crate) struct Rejoin {
     requested_at: Timestamp,
     /// The members that have got a request in return for their own.
     requested_in_return: BTreeSet<NodeId>,
-    retirement_request_count: usize,
-    /// The lease has expired, so the replica may have skipped a receipt.
+    /// The node had no lease, so the replica may have skipped a receipt.
     has_lacked_lease: bool,
 }
 
 impl Rejoin {
     pub(super) fn load(context: &mut Context, id: &ShardId) -> Self {
-        let mut rejoin = Self { may_be_retired: is_enforced(Rule::ExcludeRetirement), ..Self::default() };
+        let mut rejoin = Self { has_lacked_lease: context.lacks_lease(), ..Self::default() };
         rejoin.is_learner = context.shard_registry.get_shard(id).is_some_and(|shard| {
             shard.descriptor.owner != context.me.node.lab
                 && !shard.descriptor.has_replica_node(&context.me.node)
@@ -64,7 +60,6 @@ impl Rejoin {
 
     /// Makes the successor shard `id` repeat only the checks that `parent` has not finished.
     pub fn inherit_checks(&mut self, context: &mut Context, id: &ShardId, parent: &Self) {
-        self.may_be_retired = parent.may_be_retired;
         let creation = context.shard_registry.get_shard(id).and_then(|shard| shard.creation.clone());
         let is_new_shard =
             creation.as_ref().is_some_and(|succession| parent.precedes_certificate(succession));
@@ -86,12 +81,7 @@ impl Rejoin {
 
     /// Makes the replica verify its log like an old disk. Must run before the ledger erases the shard.
     pub(super) fn mark_copy_erased(&mut self, context: &mut Context, id: &ShardId) {
-        *self = Self {
-            is_copy_erased: true,
-            may_be_retired: self.may_be_retired,
-            is_learner: self.is_learner,
-            ..Self::default()
-        };
+        *self = Self { is_copy_erased: true, is_learner: self.is_learner, ..Self::default() };
         self.set_log_unverified(context, id, true);
         context.ledger.put_metadata(&get_metadata_key(id), ERASED_COPY_MARK.to_vec());
     }
@@ -111,23 +101,18 @@ impl Rejoin {
     fn is_marked(&self) -> bool {
         self.is_log_unverified || self.may_have_joined_successor
     }
-
-    fn is_pending(&self) -> bool {
-        self.is_log_unverified || self.may_be_retired
-    }
 }
 
 impl LocalShard {
     /// A node of the owner never waits, because each quorum also has three replicas.
     pub(super) fn is_rejoining(&self, context: &Context) -> bool {
-        (self.rejoin.is_pending() || context.has_lease_expired()) && self.get_replica_index(context).is_some()
+        (self.rejoin.is_log_unverified || context.lacks_lease()) && self.get_replica_index(context).is_some()
     }
 
     /// Returns the lowest counter and promise for which this replica may vote in reads, if only a lack of space, or
     /// a promise made during it, keeps it from joining quorums. After catching up it would vote at most those, and a higher vote is always safe.
     pub(super) fn find_min_vote(&self, context: &Context) -> Option<(Counter, Term)> {
-        if self.rejoin.may_be_retired
-            || context.has_lease_expired()
+        if context.lacks_lease()
             || self.get_replica_index(context).is_none()
             || !self.lacks_space(context) && !self.has_early_promise(context)
         {
@@ -174,16 +159,14 @@ impl LocalShard {
     }
 
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
-        let has_lacked_lease =
-            std::mem::replace(&mut self.rejoin.has_lacked_lease, context.has_lease_expired());
+        let has_lacked_lease = std::mem::replace(&mut self.rejoin.has_lacked_lease, context.lacks_lease());
         if has_lacked_lease && self.can_join_quorum(context) && !self.is_owner(context) {
             self.receipt_last_head(context);
         }
-        if !self.rejoin.is_pending() && !self.rejoin.is_marked() {
+        if !self.rejoin.is_marked() {
             return;
         }
         let was_rejoining = self.is_rejoining(context);
-        self.rejoin.may_be_retired = self.rejoin.may_be_retired && !self.can_exclude_retirement(context);
         let last_counter = self.get_quorum_head(context).map(|head| head.counter);
         // Resuming after a fork and forcing a seal have their own rules, and need this member's promise.
         let skips_comparison = self.rejoin.is_log_unverified
@@ -202,7 +185,7 @@ impl LocalShard {
             self.rejoin.may_have_joined_successor = false;
             self.rejoin.set_log_unverified(context, &self.shard.id, false);
         }
-        if !self.rejoin.is_pending() {
+        if !self.rejoin.is_log_unverified {
             if !self.rejoin.is_marked() {
                 self.rejoin = Rejoin {
                     is_learner: self.rejoin.is_learner,
@@ -214,21 +197,14 @@ impl LocalShard {
             {
                 self.request_log_states(context);
             }
-            if was_rejoining && !self.is_recovering() {
+            if was_rejoining && self.can_join_quorum(context) {
                 self.receipt_last_head(context);
             }
         } else if self.is_checked_member(context)
             && context.poll_interval(&mut self.rejoin.requested_at, REQUEST_INTERVAL)
         {
-            if self.rejoin.is_log_unverified {
-                self.lower_verification_target(context);
-                self.request_log_states(context);
-            }
-            if self.rejoin.may_be_retired
-                && (!self.is_recovering() || self.find_blocked_recovery_target(context).is_some())
-            {
-                self.probe_for_retirement(context);
-            }
+            self.lower_verification_target(context);
+            self.request_log_states(context);
         } else if self.is_unverified_learner(context)
             && self.is_following(context)
             && context.poll_interval(&mut self.rejoin.requested_at, REQUEST_INTERVAL)
@@ -481,25 +457,6 @@ impl LocalShard {
         states.extend(writer_states.into_iter().flatten().max_by_key(|state| state.is_unverified));
         states.len() >= QUORUM_SIZE
             || states.iter().filter(|state| !state.is_unverified).count() + 1 >= QUORUM_SIZE
-    }
-
-    /// No node answers one that it knows to be retired. Only three retired replicas can form a quorum without a member
-    /// that knows the forced seal, and before that seal the owner has asked half of the directory nodes.
-    /// A node of the owner may have missed the retirement too, so its answer counts only until a lease would expire.
-    fn can_exclude_retirement(&self, context: &Context) -> bool {
-        let has_answered = |node: &NodeId| context.peers.liveness.has_answered(node);
-        context.has_lease()
-            || self.is_owner(context)
-            || self.get_quorum_head(context).is_none()
-            || context.membership.list_lab_nodes(&self.descriptor().owner).iter().any(has_answered)
-    }
-
-    fn probe_for_retirement(&mut self, context: &mut Context) {
-        self.rejoin.retirement_request_count += 1;
-        context.lease.is_awaited |= self.rejoin.retirement_request_count > OWNER_REQUEST_COUNT;
-        for node in context.membership.list_directory_nodes(&self.descriptor().owner) {
-            context.probe_node(node);
-        }
     }
 }
 

@@ -20,13 +20,11 @@ use crate::{
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     retire_running_replicas after use_twelve_labs,
+    restart_retired_replicas_beside_owner after use_twelve_labs,
     resume_paused_retired_replicas after use_twelve_labs,
     cut_off_shard_from_most_labs after use_twelve_labs,
     renew_leases_through_own_lab after use_large_labs,
 ];
-
-pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
-    list_scenarios![restart_retired_replicas_beside_owner after use_twelve_labs];
 
 fn use_twelve_labs(config: &mut Config) {
     config.node_counts.resize(12, 1);
@@ -47,7 +45,7 @@ pub fn retire_running_replicas(
     require_refused_votes(simulation, &replicas[1..])
 }
 
-/// As [`retire_running_replicas`], but the four then restart. The owner's node takes the place of their leases.
+/// As [`retire_running_replicas`], but the four then restart. The owner's node has missed the retirement and answers them.
 pub fn restart_retired_replicas_beside_owner(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let retired = roles.replicas[1..].to_vec();
     retire_running_replicas(simulation, roles)?;
