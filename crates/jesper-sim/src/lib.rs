@@ -26,6 +26,7 @@ mod scheduler;
 mod simulation;
 mod statistics;
 mod trace;
+mod traffic;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -36,7 +37,7 @@ use crate::{checkers::CheckResult, config::Config, simulation::Simulation};
 pub use crate::{
     checkers::{Property, Violation},
     load_run::{LoadRun, MachineFault},
-    scale::run_large_pool,
+    scale::{PhaseReport, ScaleRun},
     scenarios::{OPEN_BUG_SCENARIOS, SCENARIOS, Scenario},
     statistics::Statistics,
 };

@@ -1,10 +1,10 @@
 //! The simulator's command line. Exits with 1 if any run violates a property.
 
-use std::{num::NonZeroUsize, process::ExitCode};
+use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand, builder::PossibleValuesParser, error::ErrorKind};
 use jesper_sim::{
-    LoadRun, OPEN_BUG_SCENARIOS, Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed,
+    LoadRun, OPEN_BUG_SCENARIOS, Options, SCENARIOS, ScaleRun, Statistics, Violation, run_seed,
 };
 use jesper_types::fault_injection::{HAS_SWITCHES, Rule};
 use rayon::prelude::*;
@@ -31,11 +31,8 @@ struct Arguments {
     #[arg(long, value_parser = PossibleValuesParser::new(SCENARIOS.iter().chain(&*OPEN_BUG_SCENARIOS).map(|scenario| scenario.name).chain(["all"])))]
     scenario: Option<String>,
     /// Destroys any number of disks, and checks that each loss is unavoidable and reported.
-    #[arg(long, conflicts_with_all = ["scenario", "nodes_per_lab"])]
+    #[arg(long, conflicts_with = "scenario")]
     mass_loss: bool,
-    /// Runs 60 labs of this size instead, and reports each node's messages and peers.
-    #[arg(long, conflicts_with_all = ["scenario", "count"])]
-    nodes_per_lab: Option<NonZeroUsize>,
     #[command(subcommand)]
     command: Option<Command>,
 }
@@ -44,6 +41,8 @@ struct Arguments {
 enum Command {
     /// Runs the main job on machines with a CPU budget, and reports the latencies and the costs per update.
     Load(LoadRun),
+    /// Runs a large pool through load, an outage and forks, and reports the messages and peers of its nodes.
+    Scale(ScaleRun),
 }
 
 fn main() -> ExitCode {
@@ -54,10 +53,8 @@ fn main() -> ExitCode {
         );
         return ExitCode::from(2);
     }
-    if arguments.command.is_some()
-        && (arguments.scenario.is_some() || arguments.mass_loss || arguments.nodes_per_lab.is_some())
-    {
-        let message = "--scenario, --mass-loss and --nodes-per-lab cannot precede the subcommand load";
+    if arguments.command.is_some() && (arguments.scenario.is_some() || arguments.mass_loss) {
+        let message = "--scenario and --mass-loss cannot precede a subcommand";
         Arguments::command().error(ErrorKind::ArgumentConflict, message).exit();
     }
     let seeds = (0..arguments.count)
@@ -82,18 +79,16 @@ fn run_selection(arguments: &Arguments, seed: u64) -> Vec<Option<Statistics>> {
     let report_result = |name: &str, result: Result<Statistics, Violation>| {
         result.inspect_err(|violation| println!("{name} seed {seed}: {violation}")).ok()
     };
-    if let Some(Command::Load(load_run)) = &arguments.command {
-        return vec![report_result("load", load_run.run(seed, options))];
-    }
-    match (&arguments.scenario, arguments.nodes_per_lab) {
-        (Some(name), _) => {
+    match (&arguments.command, &arguments.scenario) {
+        (Some(Command::Load(load_run)), _) => vec![report_result("load", load_run.run(seed, options))],
+        (Some(Command::Scale(scale_run)), _) => {
+            vec![report_result("scale", scale_run.run(seed, options, |report| println!("{report}")))]
+        }
+        (None, Some(name)) => {
             let open_bugs = OPEN_BUG_SCENARIOS.iter().filter(|scenario| name == scenario.name);
             let scenarios =
                 SCENARIOS.iter().filter(|scenario| name == "all" || name == scenario.name).chain(open_bugs);
             scenarios.map(|scenario| report_result(scenario.name, scenario.run(seed, options))).collect()
-        }
-        (None, Some(node_count)) => {
-            vec![report_result("large pool", run_large_pool(seed, node_count.get(), options))]
         }
         (None, None) => vec![report_result("random", run_seed(seed, options))],
     }

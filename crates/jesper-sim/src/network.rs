@@ -21,6 +21,7 @@ use crate::{
     mutation::mutate_payload,
     scheduler::{MILLISECOND, SECOND},
     simulation::{Event, Simulation},
+    traffic::Traffic,
 };
 
 const MAX_FAILURE_DETECTION_TIME: u64 = 2 * SECOND;
@@ -77,6 +78,8 @@ pub struct Network {
     pub send_queues: BTreeMap<Endpoint, SendQueues>,
     /// The sender and target of each request to move a replica.
     pub move_requests: BTreeSet<(Endpoint, NodeId)>,
+    /// Set while a run counts the messages between nodes.
+    pub traffic: Option<Traffic>,
     buffered_packets: Vec<(Packet, Lane)>,
 }
 
@@ -99,6 +102,9 @@ impl Simulation {
     pub fn send_packet_on_lane(&mut self, mut packet: Packet, lane: Lane) {
         if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::RequestMove(target))) = packet.payload {
             self.network.move_requests.insert((packet.source, target));
+        }
+        if let Some(traffic) = &mut self.network.traffic {
+            traffic.record_frame(self.scheduler.now, &packet);
         }
         if self.network.diversion.as_ref().is_some_and(|is_diverted| is_diverted(&packet)) {
             return;
