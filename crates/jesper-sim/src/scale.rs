@@ -155,9 +155,11 @@ impl Simulation {
         }
         let fork_count = max_count.min(targets.len());
         self.wait_until(100 * MILLISECOND, EVIDENCE_TIMEOUT, |simulation| {
-            let mut counts = simulation.list_cores().map(|(index, core)| (index, core.list_evidence().count()));
+            let mut counts =
+                simulation.list_cores().map(|(index, core)| (index, core.list_evidence().count()));
             let late_node = counts.find(|(_, count)| *count < fork_count);
-            Ok(late_node.map(|(index, count)| format!("Node({index}) has evidence of {count} of {fork_count} forks")))
+            Ok(late_node
+                .map(|(index, count)| format!("Node({index}) has evidence of {count} of {fork_count} forks")))
         })?;
         let delay_ms = (self.scheduler.now + PHASE_DURATION - end) / MILLISECOND;
         self.statistics.add_count("ms until every node held all evidence", delay_ms);

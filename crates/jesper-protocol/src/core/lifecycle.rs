@@ -185,7 +185,7 @@ impl Core {
         if has_new_membership
             || previous.is_some_and(|(_, generation)| generation != context.peers.liveness.generation)
         {
-            self.active_at = context.now;
+            self.timers.active_at = context.now;
             shards.extend(context.shard_registry.list_shards(&context.me.node.lab, &KeyRange::full()));
         }
         self.assign_roles(&shards);

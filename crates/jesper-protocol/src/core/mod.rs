@@ -10,6 +10,7 @@ mod membership_locks;
 mod messages;
 mod prefetch;
 mod requests;
+mod timers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,7 +26,6 @@ use jesper_types::{
 
 use self::lifecycle::Lifecycle;
 use crate::{
-    MILLISECOND, SECOND,
     ages::AgeTracker,
     audit::Auditor,
     balancer::Balancer,
@@ -39,17 +39,6 @@ use crate::{
     timer::ClockReadings,
     work_shares::CONTINUATION_DELAY,
 };
-
-const TICK_INTERVAL: u64 = 100 * MILLISECOND;
-/// After this long without a write or message for any shard, the shards' timers run only once per [`IDLE_TICK_INTERVAL`].
-const IDLE_TIMEOUT: u64 = 10 * SECOND;
-const IDLE_TICK_INTERVAL: u64 = SECOND;
-/// Most of a node's shards are quiescent replicas, whose timers are multiples of this interval.
-const QUIESCENT_TICK_INTERVAL: u64 = 500 * MILLISECOND;
-/// An idle node frees its caches and buffers this often.
-const MEMORY_RELEASE_INTERVAL: u64 = 20 * SECOND;
-/// The tails that become due within this time share one batch verification.
-const SETTLE_POLL_INTERVAL: u64 = SECOND;
 
 /// All protocol state of one node process.
 pub struct Core {
@@ -71,11 +60,7 @@ pub struct Core {
     waiting_audits: prefetch::WaitingAudits,
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
-    ticked_at: Timestamp,
-    shards_ticked_at: Timestamp,
-    active_at: Timestamp,
-    settled_at: Timestamp,
-    memory_released_at: Timestamp,
+    timers: timers::Timers,
     /// When the first of the `dirty` shards can commit or export again.
     shard_deadline: Option<Timestamp>,
     has_background_work: bool,
@@ -121,11 +106,7 @@ impl Core {
             membership_locks: Default::default(),
             waiting_audits: Default::default(),
             dirty: BTreeSet::new(),
-            ticked_at: 0,
-            shards_ticked_at: 0,
-            active_at: now,
-            settled_at: 0,
-            memory_released_at: 0,
+            timers: timers::Timers::new(now),
             shard_deadline: None,
             has_background_work: false,
             has_clone: false,
@@ -150,13 +131,7 @@ impl Core {
         (self.context.now, self.context.budgets.exported_item_count) = (now, 0);
         self.ages.set_monotonic_time(now);
         self.process_inbox();
-        if !self.dirty.is_empty() {
-            self.active_at = now;
-        }
-        let is_tick = self.context.poll_interval(&mut self.ticked_at, TICK_INTERVAL);
-        if is_tick {
-            self.handle_tick();
-        }
+        let is_tick = self.run_due_tick();
         self.exchange_heads(is_tick);
         for evidence in self.gossip.take_new_evidence() {
             self.shards.values_mut().for_each(|local| local.add_evidence(&mut self.context, &evidence));
@@ -166,6 +141,7 @@ impl Core {
         self.sign_statements();
         // The writer's own receipts may have completed certificates.
         self.certify_commits();
+        self.schedule_tick();
         self.shard_deadline = None;
         self.dirty.retain(|id| {
             let deadline = self.shards.get(id).and_then(|local| {
@@ -211,7 +187,7 @@ impl Core {
         .into_iter()
         .chain(self.shard_deadline)
         .chain(self.get_forwarding_deadline())
-        .fold(self.ticked_at + TICK_INTERVAL, u64::min)
+        .fold(self.timers.get_deadline(), u64::min)
     }
 
     /// Returns whether `ledger` stores a log position that `node` has announced as a peer.
@@ -284,7 +260,8 @@ impl Core {
 
     /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
     pub fn begin_shutdown(&mut self, now: Timestamp) {
-        (self.context.now, self.context.is_stopping, self.ticked_at) = (now, true, 0);
+        (self.context.now, self.context.is_stopping) = (now, true);
+        self.timers.request_tick();
         self.ages.store_state(&mut self.context.ledger);
         self.list_lab_nodes()
             .into_iter()
@@ -357,65 +334,6 @@ impl Core {
                 ..context.counters
             },
         }
-    }
-
-    fn handle_tick(&mut self) {
-        // An old disk, or one that was formatted under a slow clock, has a lower incarnation than the announced one.
-        if self.context.membership.get_member(&self.context.me.node) > self.context.me {
-            self.take_new_incarnation(0);
-        }
-        let context = &mut self.context;
-        for node in context.peers.liveness.handle_tick(context.now) {
-            if !context.membership.is_retired(&node) {
-                context.send_message(node, PeerMessage::Ping);
-            }
-        }
-        let ledger = &context.ledger;
-        context.peers.disk_stalls.measure_sync(
-            TICK_INTERVAL,
-            ledger.durable_position(),
-            ledger.appended_position(),
-        );
-        context.peers.disk_stalls.remove_recovered_peers(&context.peers.liveness);
-        context.renew_lease();
-        let budget = context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL);
-        context.budgets.transfer.handle_tick(budget);
-        context.tiers.penalized_labs = self.gossip.list_penalized_labs(context);
-        self.gossip.handle_tick(context);
-        context.receipt_cache.remove_expired(context.now);
-        self.rollback.handle_tick(context);
-        let awaited_position = context.outbox.statements.front().map(|(position, _)| *position);
-        context.peers.latencies.record_awaited_position(context.me.node, awaited_position, context.now);
-        context.peers.latencies.handle_tick(context.me.node, &context.membership, context.now);
-        self.change_waiters.handle_tick(context, &self.shards);
-        self.ages.handle_tick(context, &self.shards);
-        self.auditor.handle_tick(context, &self.shards);
-        self.link_repair.handle_tick(context, &self.shards);
-        self.damaged_store.handle_tick(context, &self.gossip, &mut self.shards);
-        self.balancer.handle_tick(context, &self.gossip, &mut self.shards);
-        if context.poll_interval(&mut self.settled_at, SETTLE_POLL_INTERVAL) {
-            LocalShard::settle_due_tails(context, self.shards.values_mut());
-            LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());
-        }
-        let is_idle = context.has_elapsed(self.active_at, IDLE_TIMEOUT);
-        if is_idle && context.poll_interval(&mut self.memory_released_at, MEMORY_RELEASE_INTERVAL) {
-            self.inbox.shrink_to_fit();
-            context.outbox.outputs.shrink_to_fit();
-            context.verifier.clear_caches();
-            context.ledger.shrink_write_buffers();
-        }
-        let interval = if is_idle { IDLE_TICK_INTERVAL } else { QUIESCENT_TICK_INTERVAL };
-        let ticks_all_shards = context.poll_interval(&mut self.shards_ticked_at, interval);
-        let is_due =
-            |local: &&mut LocalShard| ticks_all_shards || !is_idle && !local.is_quiescent_replica(context);
-        let mut shards = Vec::from_iter(self.shards.values_mut().filter(is_due));
-        self.dirty.extend(shards.iter().map(|local| local.shard.id));
-        // The shards with the fewest reachable copies use the transfer budget first.
-        shards.sort_by_cached_key(|local| {
-            local.descriptor().replicas.iter().filter(|replica| !context.is_down(&replica.node)).count()
-        });
-        shards.into_iter().for_each(|local| local.handle_tick(context, &mut self.gossip));
-        self.review_shards();
     }
 
     fn for_each_dirty(&mut self, mut action: impl FnMut(&mut LocalShard, &mut Context)) {
