@@ -566,12 +566,16 @@ fn move_to_rebooted_nodes(
     Ok([spare_nodes[0], spare_nodes[1]])
 }
 
-/// A rolling restart needs no further member, beside the writer or beside a fourth replica.
+/// A rolling restart needs no further member, beside the writer or beside a fourth replica. The node that is no member
+/// stays connected, because a restarted replica's lease needs five of the nine directory nodes.
 pub fn restart_members_in_turn(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    let with_writer = [replicas[0], replicas[1], replicas[2], writers[0]];
+    let is_member = |index: &usize| writers.contains(index) || replicas.contains(index);
+    let non_member =
+        (0..simulation.nodes.len()).find(|index| !is_member(index)).expect("one lab has no replica");
+    let with_writer = [replicas[0], replicas[1], replicas[2], writers[0], non_member];
     let with_other_node = [replicas[0], replicas[1], replicas[2], replicas[3], writers[1]];
     for (members, restart_count) in [(&with_writer[..], 3), (&with_other_node[..], 5)] {
         simulation.connect_only(members);
