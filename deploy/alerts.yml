@@ -69,3 +69,53 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The event loop of {{ $labels.instance }} is nearly saturated. Add a node to the lab."
+      - alert: JesperDiskAlmostFull
+        expr: jesper_disk_free_bytes < 0.1 * (jesper_disk_bytes + jesper_disk_free_bytes)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has under 10% of its space left. Free space, raise disk_limit_bytes or add a node."
+
+  # These need `jesper status --serve` among the scrape targets.
+  - name: jesper-pool
+    rules:
+      - alert: JesperSurveyFails
+        expr: jesper_survey_succeeded == 0 or time() - jesper_survey_timestamp_seconds > 600
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "`jesper status` cannot check the pool. Start the lab's nodes, or check the route to them."
+      - alert: JesperNoQuorum
+        expr: jesper_problems{kind="no_quorum", scope="own_lab"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} of the lab's shards refuse requests. `jesper status` names the missing nodes."
+      - alert: JesperPossibleLoss
+        expr: jesper_problems{kind="possible_loss", scope="own_lab"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} of the lab's ranges may have lost saved writes. Run `jesper status`."
+      - alert: JesperOwnShardForked
+        expr: jesper_problems{kind="forked_shard", scope="own_lab"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A node of this lab signed two values with one counter. Run `jesper evidence list`."
+      - alert: JesperCopiesMissing
+        expr: jesper_problems{kind="missing_copies", scope="own_lab"} > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} of the lab's shards have fewer than five copies. Run `jesper status`."
+      - alert: JesperQuotaAlmostUsed
+        expr: jesper_quota_used_bytes > 0.9 * jesper_quota_limit_bytes
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Lab {{ $labels.lab }} has used over 90% of its quota. Purge data or earn the next tier."
+      - alert: JesperVersionsDiffer
+        expr: count(count by (version) (jesper_lab_version)) > 1
+        for: 7d
+        labels: { severity: warning }
+        annotations:
+          summary: "The pool has run {{ $value }} versions for a week. `jesper status` lists them."

@@ -12,6 +12,9 @@ use jesper_types::{
 
 use crate::{ADMIN_USER_NAME, AdminError, CLIENT_FILE_NAME, LabDirectory, NodeConfig, POOL_FILE_NAME};
 
+/// Leaves the following ports to other nodes of the machine.
+const METRICS_PORT_OFFSET: u16 = 2000;
+
 /// The optional settings of a new node.
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
@@ -53,7 +56,9 @@ impl LabDirectory {
             pool: POOL_FILE_NAME.into(),
             data_directory: options.data_directory.clone().unwrap_or("data".into()),
             listen_address,
-            metrics_address: options.metrics_address.or(derive_metrics_address(listen_address)),
+            metrics_address: options
+                .metrics_address
+                .or(derive_metrics_address(listen_address, METRICS_PORT_OFFSET)),
             disk_limit_bytes: options.disk_limit_bytes,
             jobs: options.jobs.clone(),
             data_keys: self.get_data_keys(),
@@ -195,7 +200,7 @@ impl LabDirectory {
     }
 }
 
-fn derive_listen_address(advertised_address: &str) -> Result<SocketAddr, AdminError> {
+pub(crate) fn derive_listen_address(advertised_address: &str) -> Result<SocketAddr, AdminError> {
     let (host, port) = parse_address(advertised_address)?;
     let ip: IpAddr = match advertised_address.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address.ip(),
@@ -207,7 +212,7 @@ fn derive_listen_address(advertised_address: &str) -> Result<SocketAddr, AdminEr
     Ok(SocketAddr::new(ip, port))
 }
 
-fn derive_metrics_address(listen_address: SocketAddr) -> Option<SocketAddr> {
+pub(crate) fn derive_metrics_address(listen_address: SocketAddr, port_offset: u16) -> Option<SocketAddr> {
     let ip = Some(listen_address.ip()).filter(IpAddr::is_loopback).unwrap_or(Ipv4Addr::LOCALHOST.into());
-    Some(SocketAddr::new(ip, listen_address.port().checked_add(1)?))
+    Some(SocketAddr::new(ip, listen_address.port().checked_add(port_offset)?))
 }

@@ -65,7 +65,10 @@ impl LatencyHistogram {
     }
 
     pub fn add_histogram(&mut self, other: &Self) {
-        self.bucket_counts.iter_mut().zip(other.bucket_counts).for_each(|(count, added)| *count += added);
+        self.bucket_counts
+            .iter_mut()
+            .zip(other.bucket_counts)
+            .for_each(|(count, added)| *count = count.saturating_add(added));
         self.sum_us = self.sum_us.saturating_add(other.sum_us);
     }
 }

@@ -74,7 +74,7 @@ pub enum WorkReceiptError {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct WorkerSettings {
-    /// The number of tasks that run at once. The default is half of the cores; 0 takes no task.
+    /// The number of tasks that run at once. By default a machine's nodes divide half of its cores; 0 takes no task.
     pub slots: Option<u32>,
     /// Whether native commands run, in bubblewrap.
     pub allow_native: bool,

@@ -9,6 +9,7 @@ use jesper_types::{
     hash_object, parse_address,
 };
 
+use crate::lab_members::{derive_listen_address, derive_metrics_address};
 use crate::{AdminError, LabDirectory, NodeOptions, POOL_FILE_NAME, found_pool};
 
 /// Each node has a peer port and a metrics port.
@@ -139,7 +140,8 @@ impl DevLayout {
         for (node_index, NodeAddress { address, is_local, .. }) in addresses.iter().enumerate() {
             let node_name = format!("n{node_index:02}");
             let data_directory = self.data_root.as_ref().map(|root| root.join(format!("{name}.{node_name}")));
-            let options = NodeOptions { data_directory, ..self.node_options.clone() };
+            let metrics_address = derive_metrics_address(derive_listen_address(address)?, 1);
+            let options = NodeOptions { data_directory, metrics_address, ..self.node_options.clone() };
             if *is_local {
                 lab.add_node(&node_name, address, create_key(&node_name), &options)?;
             } else {

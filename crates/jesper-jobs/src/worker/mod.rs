@@ -4,6 +4,7 @@
 mod cache;
 mod credit;
 mod executor;
+mod slot_share;
 
 use std::{
     collections::HashMap,
@@ -78,8 +79,11 @@ impl Worker {
         executor: Arc<Executor>,
         tally: Arc<TallyService>,
     ) -> Arc<Self> {
-        let count_default_slots =
-            || std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2) as u32);
+        let count_default_slots = || {
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            let node = NodeId { lab: client.lab(), key: key.public_key() };
+            slot_share::count_slots(&client.get_membership(), &node, core_count)
+        };
         let slot_count = settings.slots.unwrap_or_else(count_default_slots);
         Arc::new(Self {
             client,

@@ -183,6 +183,10 @@ impl Membership {
         self.get_node(node).map(|entry| entry.address.as_str())
     }
 
+    pub fn get_node_host(&self, node: &NodeId) -> Option<&str> {
+        Some(self.get_node_address(node)?.rsplit_once(':')?.0)
+    }
+
     /// Returns whether the node's lab ever listed it. This never becomes false again.
     pub fn is_known_node(&self, node: &NodeId) -> bool {
         self.get_node(node).is_some()

@@ -10,8 +10,9 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::lab_session::LabArguments;
-use super::node_drain::{list_dependent_shards, wait_for_drain};
+use super::node_drain::{join_owner_names, list_dependent_shards, wait_for_drain};
 use super::pool_settings::parse_byte_count;
+use super::status::ok_to_stop::check_stop;
 use crate::context::{Context, block_on};
 
 #[derive(clap::Args)]
@@ -51,6 +52,12 @@ enum NodeCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Check that every shard of these nodes keeps five of its six members without them
+    OkToStop {
+        /// The nodes that stop together: NAME in this client's lab, or LAB.NAME
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
     /// List the pool's nodes
     List,
 }
@@ -73,7 +80,7 @@ struct AddArguments {
     /// The local address [default: the advertised port on all interfaces]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// The address of the Prometheus metrics [default: the next port, on loopback]
+    /// The address of the Prometheus metrics [default: the port plus 2000, on loopback]
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
     /// The node's share of the shards is proportional to this [default: 100]
@@ -109,6 +116,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         NodeCommand::Set { node, changes } => block_on(change_node(node, changes, context)),
         NodeCommand::Drain { node, wait } => block_on(drain_node(node, wait, context)),
         NodeCommand::Retire { node, force } => block_on(retire_node(node, force, context)),
+        NodeCommand::OkToStop { names } => block_on(check_stop(&names, context)),
         NodeCommand::List => block_on(list_nodes(context)),
     }
 }
@@ -192,10 +200,12 @@ async fn retire_node(
             session.is_online,
             "--offline cannot check that node {name} is drained; check `jesper status`, then add --force"
         );
-        let shard_count = list_dependent_shards(&session.connect(membership).await?, &node).await?.len();
+        let client = session.connect(membership).await?;
+        let shards = list_dependent_shards(&client, &node).await?;
+        let (shard_count, owners) = (shards.len(), join_owner_names(&client, &shards));
         ensure!(
             shard_count == 0,
-            "node {name} is still a replica of {shard_count} shards, or holds a copy that they need; run `jesper node drain {name} --wait` first, or add --force if it is destroyed"
+            "node {name} is still a replica of {shard_count} shards, or holds a copy that they need (owners: {owners}); run `jesper node drain {name} --wait` first, or add --force if it is destroyed"
         );
         ensure!(
             session.lab.list().nodes.iter().any(|entry| !entry.is_retired()),

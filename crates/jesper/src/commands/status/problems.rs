@@ -34,8 +34,11 @@ pub enum Severity {
     Critical,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::IntoStaticStr, strum::VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum ProblemKind {
     PossibleLoss,
     DivergentShard,
@@ -96,6 +99,16 @@ enum Subject {
         start: String,
         end: Option<String>,
     },
+}
+
+impl Problem {
+    /// Returns the name of the lab that has the problem, runs its node or owns its range.
+    pub fn get_lab_name(&self) -> &str {
+        match &self.subject {
+            Subject::Lab { lab } | Subject::Range { owner: lab, .. } => lab,
+            Subject::Node { node } => node.split_once('.').map_or(node, |(lab, _)| lab),
+        }
+    }
 }
 
 impl ProblemKind {
