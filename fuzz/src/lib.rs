@@ -119,6 +119,10 @@ pub fn check_proof_file(bytes: &[u8]) -> Result<(), Violation> {
             let _ = verifier.verify_record(*page.clone())?;
             assert_page_is_authentic(&page);
         }
+        ProofClaim::Version(page) => {
+            let _ = verifier.verify_version(*page.clone())?;
+            assert_page_is_authentic(&page);
+        }
         ProofClaim::Range(range) => {
             let _ = verifier.verify_range(range.clone())?;
             range.pages.iter().for_each(assert_page_is_authentic);

@@ -216,6 +216,6 @@ impl Connection {
 
     async fn write_record_proof(&self, path: Option<PathBuf>, page: &ProvedPage) -> Result<()> {
         let Some(path) = path else { return Ok(()) };
-        self.write_proof(path, ProofClaim::Record(Box::new(self.client.records().export_page(page)))).await
+        self.write_proof(path, self.client.records().export_record(page)).await
     }
 }

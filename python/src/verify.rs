@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use jesper_client::{
-    ExportReader, ExportSummary, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, SnapshotInfo,
-    compare_value_offline,
+    ExportReader, ExportSummary, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, ProvedPage,
+    SnapshotInfo, Verified, compare_value_offline,
 };
 use jesper_types::wire::Record;
 use jesper_types::{KeyRange, Membership};
@@ -89,22 +89,23 @@ fn verify_claim(
     let verifier = ProofVerifier::for_file(membership, &file)?;
     let follows_possible_loss = verifier.follows_possible_loss(&file.claim)?;
     let mut latest = None;
+    let mut list_versions = |page: Verified<ProvedPage>| {
+        let page = page.into_inner();
+        latest = page.get_latest().map(|record| record.header.clone());
+        // Nobody signs `min_version`, so it must not remove the latest version.
+        let min_version = page.min_version.min(latest.as_ref().map(|header| header.version)).unwrap_or(0);
+        let (owner, is_history) = (page.owner(), page.min_version.is_some());
+        let mut records = page.records;
+        records.retain(|Record { header, .. }| {
+            (min_version..=page.max_version).contains(&header.version) && !(is_history && header.is_amendment)
+        });
+        records.reverse();
+        (if latest.is_some() { "record" } else { "absence" }, owner, page.query.range, records)
+    };
     // `records` starts with the version that the proof was requested for.
     let (kind, owner, range, records) = match file.claim {
-        ProofClaim::Record(proof) => {
-            let page = verifier.verify_record(*proof)?.into_inner();
-            latest = page.get_latest().map(|record| record.header.clone());
-            // Nobody signs `min_version`, so it must not remove the latest version.
-            let min_version = page.min_version.min(latest.as_ref().map(|header| header.version)).unwrap_or(0);
-            let owner = page.owner();
-            let is_history = page.min_version.is_some();
-            let mut records = page.records;
-            records.retain(|Record { header, .. }| {
-                header.version >= min_version && !(is_history && header.is_amendment)
-            });
-            records.reverse();
-            (if latest.is_some() { "record" } else { "absence" }, owner, page.query.range, records)
-        }
+        ProofClaim::Record(proof) => list_versions(verifier.verify_record(*proof)?),
+        ProofClaim::Version(proof) => list_versions(verifier.verify_version(*proof)?),
         ProofClaim::StorageReceipt(proof) => {
             let write = verifier.verify_receipt(*proof)?.into_inner();
             let range = KeyRange::point(write.header.key.as_bytes());

@@ -69,7 +69,7 @@ pub struct RecordCounter {
 }
 
 /// One link of a key's version chain. Its hash is the tree leaf's digest.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecordHeader {
     pub key: Key,
     pub counter: RecordCounter,
@@ -94,6 +94,9 @@ pub struct RecordHeader {
     pub retained_bytes: u64,
     /// The space that this header and all its predecessors take on a replica. It never decreases.
     pub chain_bytes: u64,
+    /// The hash of an older link per skip level, lowest level first: see [`Self::get_skip_boundary`]. It is empty in
+    /// a short chain, and in one that only format versions 1 to 4 have written.
+    pub skip_hashes: Vec<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -160,6 +163,7 @@ impl Mutation {
         timestamp: Timestamp,
     ) -> Result<RecordHeader, MutationError> {
         let previous = current.map(|(_, hash)| hash);
+        let skip_hashes = current.map_or_else(Vec::new, |(header, hash)| header.derive_skip_hashes(hash));
         let current = current.map(|(header, _)| header);
         let is_put = matches!(self.operation, Operation::Put { .. });
         match self.key.namespace() {
@@ -190,6 +194,7 @@ impl Mutation {
             removed: current.map_or_else(Vec::new, |header| header.removed.clone()),
             retained_bytes: current.map_or(0, |header| header.retained_bytes) + value.len() as u64,
             chain_bytes: current.map_or(0, |header| header.chain_bytes),
+            skip_hashes,
         };
         match &self.operation {
             Operation::Put { metadata, .. } => {
@@ -211,6 +216,7 @@ impl Mutation {
                     is_amendment: true,
                     request_id,
                     timestamp,
+                    skip_hashes: header.skip_hashes,
                     ..current.clone()
                 };
                 header.expire_versions(versions, *byte_count).ok_or(MutationError::InvalidExpiry)?;
@@ -236,6 +242,12 @@ impl RecordHeader {
     /// Returns whether this header states that the owner removed the value of `version`.
     pub fn is_removed(&self, version: u64) -> bool {
         self.removed.iter().any(|range| (range.first..=range.last).contains(&version))
+    }
+
+    /// Returns the lowest version from `version` on that is not removed.
+    pub fn find_retained_version(&self, version: u64) -> u64 {
+        let range = self.removed.iter().find(|range| (range.first..=range.last).contains(&version));
+        range.map_or(version, |range| range.last.saturating_add(1))
     }
 
     /// Returns whether the key is live or retains the bytes of an old version.

@@ -9,9 +9,9 @@ use bytes::Bytes;
 
 pub use self::membership_lock::*;
 use crate::{
-    BarrierNonce, BarrierProof, CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange,
-    MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query, RecordCounter, RecordHeader,
-    RequestId, SavedRecord, ShardId, Signed, Succession, Term,
+    BarrierNonce, BarrierProof, CertifiedHead, Commit, Counter, Evidence, Hash, Head, HistoryRange, Key,
+    KeyRange, LinkId, MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query, RecordCounter,
+    RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
     saved_encoding::{deserialize_saved, serialize_saved},
     status::NodeStatus,
 };
@@ -184,12 +184,12 @@ pub struct ReadRequest {
 pub enum Content {
     Headers,
     Values,
-    /// For a point query: up to [`MAX_PAGE_ENTRIES`] links of the chain, newest first, from the link
-    /// with hash `start` (default: the latest) down to `min_version`'s original link. Only that
-    /// last link carries a value, and only if `with_value` is set and the value is retained.
+    /// For a point query: up to [`MAX_PAGE_ENTRIES`] links of the chain, newest first. The latest link comes first,
+    /// and then those of `range` from its predecessor or from `start`. Only the last link of `range` carries a value,
+    /// and only if `with_value` is set and the value is retained.
     History {
-        start: Option<Hash>,
-        min_version: u64,
+        start: Option<LinkId>,
+        range: HistoryRange,
         with_value: bool,
     },
 }

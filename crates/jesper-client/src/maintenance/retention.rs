@@ -13,25 +13,26 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::wire::Condition;
 use jesper_types::{
-    Key, KeyRange, MAX_REMOVED_RANGES, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, VersionRange,
+    HistoryRange, Key, KeyRange, MAX_REMOVED_RANGES, Operation, RecordHeader, SNAPSHOTS_NAMESPACE,
+    VersionRange,
 };
 
 use super::RetentionReport;
-use crate::{
-    AgeVerifier, Client, Consistency, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot,
-};
+use super::history_windows::{MIN_WINDOW_VERSIONS, grow_window};
+use crate::{AgeVerifier, Client, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot};
 
 const BATCH_KEY_COUNT: usize = 1024;
 const MAX_READS_IN_FLIGHT: usize = 256;
 /// Bounds what a pass can still remove once its period is extended.
 const MAX_EXPIRIES_IN_FLIGHT: usize = 128;
+/// Checking this many links takes a member about 5 ms.
+const MAX_VERSIONS_PER_EXPIRY: usize = 4096;
 /// A shard's size reaches every node within this time.
 const USAGE_PROPAGATION_US: u64 = 5_000_000;
 
 /// The retained values of one key that a pass is going to remove.
 struct Candidates {
     latest: RecordHeader,
-    /// Oldest first.
     versions: Vec<RecordHeader>,
 }
 
@@ -159,30 +160,29 @@ impl Client {
         latest: RecordHeader,
         ages: &AgeVerifier<'_>,
     ) -> ObjectResult<Candidates> {
-        let min_version =
-            latest.removed.first().filter(|range| range.first <= 1).map_or(1, |range| range.last + 1);
-        let permit = self.acquire_history_permit(&latest, min_version).await;
-        let history =
-            self.records().get_history(self.lab(), &latest.key, min_version, Consistency::Fresh).await?;
-        drop(permit);
-        let Some(latest) = history.get_latest().filter(|_| !history.is_stale) else {
-            return Ok(Candidates { latest, versions: Vec::new() });
-        };
-        let versions: Vec<_> = history
-            .records
-            .iter()
-            .rev()
-            .map(|link| &link.header)
-            .filter(|header| !header.is_amendment)
-            .collect();
-        // Tombstones are included so that the removed ranges stay contiguous.
-        let mut expired = Vec::new();
-        for pair in versions.windows(2) {
-            if !latest.header.is_removed(pair[0].version) && ages.has_min_age(pair[1]).await? {
-                expired.push(pair[0].clone());
+        let (end_version, mut candidates) = (latest.version, Candidates { latest, versions: Vec::new() });
+        let (mut min_version, mut version_count) =
+            (candidates.latest.find_retained_version(1), MIN_WINDOW_VERSIONS);
+        while min_version < end_version {
+            let range = HistoryRange { min_version, max_version: min_version.saturating_add(version_count) };
+            let history = self.read_history_window(&candidates.latest, range).await?;
+            let Some(latest) = history.get_latest().filter(|_| !history.is_stale) else { break };
+            candidates.latest = latest.header.clone();
+            let headers = history.list_consecutive_links().iter().rev().map(|link| &link.header);
+            let versions = Vec::from_iter(headers.filter(|header| !header.is_amendment));
+            // Tombstones are included so that the removed ranges stay contiguous.
+            for pair in versions.windows(2).filter(|pair| !latest.header.is_removed(pair[0].version)) {
+                if !ages.has_min_age(pair[1]).await? {
+                    return Ok(candidates);
+                }
+                candidates.versions.push(pair[0].clone());
             }
+            let Some(newest) = versions.last().filter(|newest| newest.version > min_version) else { break };
+            min_version = latest.header.find_retained_version(newest.version);
+            version_count =
+                if min_version == newest.version { grow_window(version_count) } else { MIN_WINDOW_VERSIONS };
         }
-        Ok(Candidates { latest: latest.header.clone(), versions: expired })
+        Ok(candidates)
     }
 
     /// Adds every snapshot that covers `namespace`. Returns false if a snapshot is being created.
@@ -218,26 +218,32 @@ impl Client {
 impl Remover<'_> {
     /// Returns the numbers of values and bytes removed.
     async fn expire_versions(&self, candidates: Candidates) -> ObjectResult<(u64, u64)> {
-        let (key, headers) = (&candidates.latest.key, candidates.versions);
-        if self.is_period_extended().await? {
-            return Ok((0, 0));
-        }
-        let byte_count = headers.iter().map(|header| u64::from(header.value_size)).sum();
-        let versions = split_into_runs(&headers).map(get_version_range).collect();
-        match self
-            .client
-            .write_record(key, Operation::Expire { versions, byte_count }, Condition::Always)
-            .await
-        {
-            Ok(_) => {
-                let chunk_bytes = self.client.finish_expiry(key, &headers).await?;
-                Ok((headers.iter().filter(|header| header.is_live).count() as u64, byte_count + chunk_bytes))
+        let (key, mut expired_headers) = (&candidates.latest.key, Vec::new());
+        // The shard's later commits wait while its members read the expired links.
+        for batch in candidates.versions.chunks(MAX_VERSIONS_PER_EXPIRY) {
+            let mut headers = batch.to_vec();
+            headers.sort_by_key(|header| header.version);
+            if self.is_period_extended().await? || !self.write_expiry(key, &headers).await? {
+                break;
             }
+            expired_headers.extend(headers);
+        }
+        let chunk_bytes = self.client.finish_expiry(key, &expired_headers).await?;
+        let value_count = expired_headers.iter().filter(|header| header.is_live).count() as u64;
+        Ok((value_count, sum_value_sizes(&expired_headers) + chunk_bytes))
+    }
+
+    /// Returns false if the writer has refused to expire the sorted `headers`.
+    async fn write_expiry(&self, key: &Key, headers: &[RecordHeader]) -> ObjectResult<bool> {
+        let versions = split_into_runs(headers).map(get_version_range).collect();
+        let operation = Operation::Expire { versions, byte_count: sum_value_sizes(headers) };
+        match self.client.write_record(key, operation, Condition::Always).await {
+            Ok(_) => Ok(true),
             // The writer refuses versions that a concurrent pass or purge has already removed.
-            Err(Error::InvalidArgument(_)) => Ok((0, 0)),
+            Err(Error::InvalidArgument(_)) => Ok(false),
             Err(error @ Error::QuotaExceeded(_)) => {
                 self.quota_error.get_or_init(|| error);
-                Ok((0, 0))
+                Ok(false)
             }
             Err(error) => Err(error.into()),
         }
@@ -255,7 +261,7 @@ impl Remover<'_> {
 
 impl Candidates {
     /// Drops the versions that would take the key's header past [`MAX_REMOVED_RANGES`], for which the writer
-    /// refuses the whole expiry. Returns the number of values dropped.
+    /// refuses the whole expiry, and puts those that take no further range first. Returns the number of values dropped.
     fn limit_range_count(&mut self) -> u64 {
         let removed = &self.latest.removed;
         let count_adjacent_ranges = |run: &[RecordHeader]| {
@@ -275,10 +281,13 @@ impl Candidates {
                 dropped_count += run.iter().filter(|header| header.is_live).count() as u64;
             }
         }
-        selected.sort_by_key(|header| header.version);
         self.versions = selected;
         dropped_count
     }
+}
+
+fn sum_value_sizes(headers: &[RecordHeader]) -> u64 {
+    headers.iter().map(|header| u64::from(header.value_size)).sum()
 }
 
 fn split_into_runs(headers: &[RecordHeader]) -> impl Iterator<Item = &[RecordHeader]> {
@@ -346,7 +355,8 @@ mod tests {
         let mut candidates =
             Candidates { latest, versions: [2, 2048, 3000, 4000, 4001].map(create_header).into() };
         assert_eq!(candidates.limit_range_count(), 1);
-        let Candidates { latest, versions } = candidates;
+        let Candidates { latest, mut versions } = candidates;
+        versions.sort_by_key(|header| header.version);
         assert_eq!(Vec::from_iter(versions.iter().map(|header| header.version)), [2, 2048, 4000, 4001]);
         let versions = split_into_runs(&versions).map(get_version_range).collect();
         let expiry = create_mutation(Operation::Expire { versions, byte_count: 4 });

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use futures::{TryStreamExt, future};
-use jesper_types::{CHUNKS_NAMESPACE, Key, RecordHeader};
+use jesper_types::{CHUNKS_NAMESPACE, HistoryRange, Key, RecordHeader};
 
 use super::manifest::ChunkKeys;
 use super::references::{list_retained_uploads, list_uploads_by_removal};
@@ -66,12 +66,21 @@ impl Client {
         latest: RecordHeader,
         upload_hashes: &HashSet<String>,
     ) -> ObjectResult<u64> {
+        // The retained versions matter only if a removed one still has chunks.
+        let max_version = latest.removed.last().map_or(1, |range| range.last);
+        let window = self.read_history_window(&latest, HistoryRange { min_version: 1, max_version }).await?;
+        let has_chunks = |id| upload_hashes.contains(ChunkKeys::new(&latest.key, id).upload_hash());
+        if !window.is_stale
+            && !list_uploads_by_removal(&window, true).into_iter().any(|(_, id)| has_chunks(id))
+        {
+            return Ok(0);
+        }
         let permit = self.acquire_history_permit(&latest, 1).await;
         let history = self.read_saved_history(&latest.key).await?;
         drop(permit);
         let (retained, mut byte_count) = (list_retained_uploads(&history), 0);
         for (_, id) in list_uploads_by_removal(&history, true) {
-            if upload_hashes.contains(ChunkKeys::new(&latest.key, id).upload_hash()) {
+            if has_chunks(id) {
                 byte_count += self.purge_chunks_except(&latest.key, id, &retained).await?;
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use jesper_types::{DataKey, Key, KeyRange, LabId, RecordHeader};
+use jesper_types::{DataKey, HistoryRange, Key, KeyRange, LabId, RecordHeader};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::envelope::derive_record_key;
@@ -68,7 +68,13 @@ impl Client {
                 return Err(ObjectError::InvalidArgument("version is 0, but versions start at 1".into()));
             }
             Some(version) if options.allow_stale => {
-                Box::pin(self.records.get_version(owner, key, version, read_options)).await?
+                Box::pin(self.records.get_versions(
+                    owner,
+                    key,
+                    HistoryRange::from_version(version),
+                    read_options,
+                ))
+                .await?
             }
             Some(version) => Box::pin(self.read_version(owner, key, version, false)).await?,
         })
@@ -218,13 +224,13 @@ impl Client {
     /// Returns the versions in a `page` from [`crate::RecordClient::get_history`], newest first.
     pub fn describe_history(&self, page: Verified<ProvedPage>) -> Vec<Version> {
         let Some(latest) = page.get_latest().map(|latest| latest.header.clone()) else { return Vec::new() };
-        let owner = page.owner();
+        let (owner, max_version) = (page.owner(), page.max_version);
         let headers = page
             .into_inner()
             .records
             .into_iter()
             .map(|link| link.header)
-            .filter(|header| !header.is_amendment);
+            .filter(|header| !header.is_amendment && header.version <= max_version);
         headers
             .map(|header| Version {
                 state: VersionState::from_headers(&header, &latest),
@@ -304,10 +310,10 @@ impl Client {
         headers_only: bool,
     ) -> crate::Result<Verified<ProvedPage>> {
         let read = |consistency| {
-            self.records.get_version(
+            self.records.get_versions(
                 owner,
                 key,
-                version,
+                HistoryRange::from_version(version),
                 ReadOptions { consistency, headers_only, ..ReadOptions::default() },
             )
         };

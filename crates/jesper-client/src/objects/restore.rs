@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::SystemTime};
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use jesper_types::{Key, KeyRange, RecordHeader, wire::Condition};
+use jesper_types::{HistoryRange, Key, KeyRange, RecordHeader, wire::Condition};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -14,14 +14,14 @@ use super::{
     CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult,
     PutOptions, Saved, Version, VersionState, Visibility,
 };
-use crate::Consistency;
+use crate::{Consistency, ReadOptions};
 
 const MAX_RESTORATIONS_IN_FLIGHT: usize = 256;
 /// What the copy of a large value holds in memory, for its download and its upload.
 const MAX_COPY_BYTES: usize = 2 * MAX_CHUNKS_IN_FLIGHT * CHUNK_BYTES;
 /// The limit for all concurrent copies of one range.
 const MAX_BUFFERED_BYTES: usize = 2 * MAX_COPY_BYTES;
-/// Each read of a history goes this many times further back than the one before it.
+/// Each read of a history covers this many times as many versions as the one before it.
 const HISTORY_GROWTH_FACTOR: u64 = 8;
 
 /// Selects the version that a restoration saves again.
@@ -194,18 +194,26 @@ impl Client {
             let state = VersionState::from_headers(&latest.header, &latest.header);
             return Ok(Some(Version { info: latest.clone(), state }));
         }
+        let mut max_version = match target {
+            RestoreTarget::Version(version) => version.clamp(1, latest_version),
+            _ => latest_version,
+        };
+        let options =
+            ReadOptions { consistency: Consistency::Saved, headers_only: true, include_deleted: true };
         let mut version_count = HISTORY_GROWTH_FACTOR;
         loop {
-            let min_version = latest_version.saturating_sub(version_count);
-            let read = self.records.get_history(self.lab(), latest.key(), min_version, Consistency::Saved);
+            let min_version = max_version.saturating_sub(version_count).max(1);
+            let range = HistoryRange { min_version, max_version };
+            let read = self.records.get_versions(self.lab(), latest.key(), range, options);
             for version in self.describe_history(Box::pin(read).await?) {
                 if is_selected(&version.info.header).await? {
                     return Ok(Some(version));
                 }
             }
-            if min_version <= 1 {
+            if min_version == 1 || matches!(target, RestoreTarget::Version(_)) {
                 return Ok(None);
             }
+            max_version = min_version - 1;
             version_count = version_count.saturating_mul(HISTORY_GROWTH_FACTOR);
         }
     }

@@ -14,7 +14,7 @@ pub use verify::{ProofVerifier, ProvedRange};
 
 use crate::{Environment, ProvedPage, RecordClient, SaveProof, SavedWrite, Violation};
 
-pub const PROOF_FILE_FORMAT: FileFormat = FileFormat { magic: b"jesper-proof", version: 4 };
+pub const PROOF_FILE_FORMAT: FileFormat = FileFormat { magic: b"jesper-proof", version: 5 };
 
 /// Unverified contents of a proof file. [`ProofVerifier`] checks them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -37,6 +37,8 @@ pub enum ProofClaim {
         kind: String,
         payload: Vec<u8>,
     },
+    /// The version `min_version` of one key. Unlike a history, it omits links of later versions.
+    Version(Box<PageProof>),
 }
 
 /// The unverified form of a [`ProvedPage`].
@@ -110,6 +112,12 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
+    /// Exports the `page` of a point read, a history or one version.
+    pub fn export_record(&self, page: &ProvedPage) -> ProofClaim {
+        let proof = Box::new(self.export_page(page));
+        if page.has_all_links() { ProofClaim::Record(proof) } else { ProofClaim::Version(proof) }
+    }
+
     /// Exports `write`, which this client or one of its sessions saved.
     pub fn export_write(&self, write: &SavedWrite) -> ProofClaim {
         match &write.proof {
@@ -117,7 +125,7 @@ impl<E: Environment> RecordClient<E> {
                 lineage: self.get_lineage(&write.shard.id),
                 saved: *saved.clone(),
             })),
-            SaveProof::History(page) => ProofClaim::Record(Box::new(self.export_page(page))),
+            SaveProof::History(page) => self.export_record(page),
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Evidence, Key, KeyRange, Membership, MembershipError, PossibleLoss, Query, Shard, ShardId, ShardRegistry,
-    Succession, Verifier, VerifyError, WRITER_INDEX, list_possible_losses,
+    Evidence, HistoryRange, Key, KeyRange, Membership, MembershipError, PossibleLoss, Query, Shard, ShardId,
+    ShardRegistry, Succession, Verifier, VerifyError, WRITER_INDEX, list_possible_losses,
 };
 
 use super::{PageProof, ProofClaim, ProofFile, RangeProof, ReceiptProof};
@@ -84,7 +84,7 @@ impl ProofVerifier {
     /// those of lost writes, so it can differ from an earlier proof.
     pub fn follows_possible_loss(&self, claim: &ProofClaim) -> Result<bool, Violation> {
         let lineages = match claim {
-            ProofClaim::Record(page) => vec![(&page.lineage, page.shard)],
+            ProofClaim::Record(page) | ProofClaim::Version(page) => vec![(&page.lineage, page.shard)],
             ProofClaim::Range(proof) => proof.pages.iter().map(|page| (&page.lineage, page.shard)).collect(),
             ProofClaim::StorageReceipt(proof) => {
                 vec![(&proof.lineage, proof.saved.certificate.certified.head.shard)]
@@ -106,6 +106,15 @@ impl ProofVerifier {
         &self,
         page: PageProof,
     ) -> Result<(ProvedPage, Vec<PossibleLoss>), Violation> {
+        self.verify_page_in_range(page, HistoryRange::from_min_version)
+    }
+
+    /// `create_range` maps the `min_version` of a history to the versions that it must hold.
+    fn verify_page_in_range(
+        &self,
+        page: PageProof,
+        create_range: fn(u64) -> HistoryRange,
+    ) -> Result<(ProvedPage, Vec<PossibleLoss>), Violation> {
         let PageProof { lineage, shard, head, query, proof, mut records, excess_records, min_version } = page;
         let (shard, losses) = self.verify_lineage(&lineage, shard)?;
         shard.verify_head(&head, &self.membership, &self.verifier)?;
@@ -117,7 +126,7 @@ impl ProofVerifier {
         }
         let layout = match min_version {
             Some(_) if !excess_records.is_empty() => return Err(Violation::BrokenHistory),
-            Some(min_version) => Layout::Chain { start: None, min_version },
+            Some(min_version) => Layout::Chain { start: None, range: create_range(min_version) },
             None => Layout::Entries,
         };
         let record_count = records.len();
@@ -126,18 +135,19 @@ impl ProofVerifier {
         if record_count < page.records.len() {
             page.truncate_at(record_count);
         }
-        if page.get_next_link().is_some() { Err(Violation::IncompleteHistory) } else { Ok((page, losses)) }
+        if page.lacks_links() { Err(Violation::IncompleteHistory) } else { Ok((page, losses)) }
     }
 
     /// Verifies a page that decides the state of one key, `query.range.start`.
     pub fn verify_record(&self, page: PageProof) -> Result<Verified<ProvedPage>, Violation> {
-        if page.query != Query::point(&page.query.range.start) || !page.excess_records.is_empty() {
-            return Err(Violation::Malformed("a record proof needs a complete point query".into()));
-        }
-        if Key::from_bytes(page.query.range.start.clone()).is_err() {
-            return Err(Violation::Malformed("the query of a record proof is not a valid key".into()));
-        }
+        require_point_query(&page)?;
         self.verify_page(page)
+    }
+
+    /// Verifies the page of a [`ProofClaim::Version`]. It decides only the latest version and `min_version`.
+    pub fn verify_version(&self, page: PageProof) -> Result<Verified<ProvedPage>, Violation> {
+        require_point_query(&page)?;
+        self.verify_page_in_range(page, HistoryRange::from_version).map(|(page, _)| Verified::new(page))
     }
 
     /// Verifies that the pages tile `proof.range` from its start to its end or to `proof.limit` records.
@@ -207,6 +217,16 @@ impl ProofVerifier {
         }
         find_shard(&directory)
     }
+}
+
+fn require_point_query(page: &PageProof) -> Result<(), Violation> {
+    if page.query != Query::point(&page.query.range.start) || !page.excess_records.is_empty() {
+        return Err(Violation::Malformed("a record proof needs a complete point query".into()));
+    }
+    if Key::from_bytes(page.query.range.start.clone()).is_err() {
+        return Err(Violation::Malformed("the query of a record proof is not a valid key".into()));
+    }
+    Ok(())
 }
 
 fn has_replica_receipt(succession: &Succession) -> bool {

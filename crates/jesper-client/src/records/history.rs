@@ -1,10 +1,13 @@
 //! Proved version chains, and reads of old versions.
 
 use bytes::Bytes;
-use jesper_types::{Counter, Hash, Key, LabId, Query, RecordHeader, Timestamp, wire::Content};
+use jesper_types::{
+    Counter, HistoryRange, Key, LabId, LinkId, Query, RecordHeader, Timestamp,
+    wire::{Content, Record},
+};
 
-use super::{Consistency, Environment, ProvedPage, ReadOptions, RecordClient, page::verify_link, read::Read};
-use crate::{Error, NodeOutcome, Result, Verified};
+use super::{Consistency, Environment, ProvedPage, ReadOptions, RecordClient, read::Read};
+use crate::{Error, Result, Verified, Violation};
 
 impl<E: Environment> RecordClient<E> {
     /// Reads the headers of all links of `key` from the latest down to `min_version`, newest first.
@@ -34,15 +37,24 @@ impl<E: Environment> RecordClient<E> {
         version: u64,
         options: ReadOptions,
     ) -> Result<Verified<ProvedPage>> {
-        let chain = Chain { owner, key, min_version: version, with_value: !options.headers_only };
+        self.get_versions(owner, key, HistoryRange::from_min_version(version), options).await
+    }
+
+    /// As [`Self::get_version`] of `range.min_version`, but with only a few hundred links above `range.max_version`.
+    pub async fn get_versions(
+        &self,
+        owner: LabId,
+        key: &Key,
+        range: HistoryRange,
+        options: ReadOptions,
+    ) -> Result<Verified<ProvedPage>> {
+        let chain = Chain { owner, key, range, with_value: !options.headers_only };
         let result = match self.read_chain(chain, options.consistency).await {
             Err(error @ Error::Forked(_)) if options.consistency != Consistency::Saved => {
                 // One replica can prove that a version exists, but not that it is absent.
                 let page = self.read_chain(chain, Consistency::AllowStale).await?;
-                if page.find_version(version).is_some() { Ok(page) } else { Err(error) }
+                if page.find_version(range.min_version).is_some() { Ok(page) } else { Err(error) }
             }
-            // The owner may have removed the value between two pages.
-            Err(error) if reports_missing_value(&error) => self.read_chain(chain, options.consistency).await,
             result => result,
         };
         result.map(Verified::new)
@@ -51,31 +63,21 @@ impl<E: Environment> RecordClient<E> {
     /// Reads the value of `header`, which the caller took from a verified page, from any replica.
     /// Returns `None` if a fresh read proves that the owner has removed that value.
     pub async fn get_value_of(&self, owner: LabId, header: &RecordHeader) -> Result<Option<Verified<Bytes>>> {
-        let chain = Chain { owner, key: &header.key, min_version: header.version, with_value: true };
-        let read_links = async {
-            let read = chain.create_read(
-                Some(header.compute_hash()),
-                Consistency::AllowStale,
-                header.counter.commit,
-            );
-            let mut page = self.read_page(&read, self.compute_deadline()).await?;
-            self.complete_chain(chain, &mut page).await.map(|()| page)
+        let range = HistoryRange::from_version(header.version);
+        let chain = Chain { owner, key: &header.key, range, with_value: true };
+        let read =
+            chain.create_read(Some(header.compute_link_id()), Consistency::AllowStale, header.counter.commit);
+        let mut page = self.read_page(&read, self.compute_deadline()).await?;
+        let is_removed = |page: &ProvedPage| {
+            page.get_latest().is_some_and(|latest| latest.header.is_removed(header.version))
         };
-        let error = match read_links.await {
-            Ok(mut page) => {
-                return Ok(Some(Verified::new(
-                    page.records.pop().and_then(|link| link.value).unwrap_or_default(),
-                )));
-            }
-            Err(error) if reports_missing_value(&error) => error,
-            Err(error) => return Err(error),
-        };
-        let latest = self.get_history(owner, &header.key, u64::MAX, Consistency::Fresh).await?;
-        if latest.get_latest().is_some_and(|latest| latest.header.is_removed(header.version)) {
-            Ok(None)
-        } else {
-            Err(error)
+        if !is_removed(&page) && self.complete_chain(chain, &mut page, &[]).await?.is_none() {
+            return Ok(Some(Verified::new(
+                page.records.pop().and_then(|link| link.value).unwrap_or_default(),
+            )));
         }
+        let latest = self.get_history(owner, &header.key, u64::MAX, Consistency::Fresh).await?;
+        if is_removed(&latest) { Ok(None) } else { Err(Violation::BrokenHistory.into()) }
     }
 
     /// Reads the fresh history of `key` back to a link that is older than `timestamp`. It may lack lost writes.
@@ -86,7 +88,8 @@ impl<E: Environment> RecordClient<E> {
         timestamp: Timestamp,
         deadline: Timestamp,
     ) -> Result<ProvedPage> {
-        let mut chain = Chain { owner, key, min_version: u64::MAX, with_value: false };
+        let mut chain =
+            Chain { owner, key, range: HistoryRange::from_min_version(u64::MAX), with_value: false };
         let mut page = self
             .read_page_despite_loss(
                 &chain.create_read(None, Consistency::Fresh, Counter::default()),
@@ -97,32 +100,59 @@ impl<E: Environment> RecordClient<E> {
             && oldest.timestamp >= timestamp
             && oldest.previous.is_some()
         {
-            chain.min_version = oldest.version.saturating_sub(4 * page.records.len() as u64);
-            page.min_version = Some(chain.min_version);
-            page.get_next_link().ok_or(crate::Violation::BrokenHistory)?;
-            self.complete_chain(chain, &mut page).await?;
+            chain.range.min_version = oldest.version.saturating_sub(4 * page.records.len() as u64);
+            page.min_version = Some(chain.range.min_version);
+            if !page.lacks_links() {
+                return Err(Violation::BrokenHistory.into());
+            }
+            self.complete_chain(chain, &mut page, &[]).await?;
         }
         Ok(page)
     }
 
-    async fn read_chain(&self, mut chain: Chain<'_>, consistency: Consistency) -> Result<ProvedPage> {
-        let read = chain.create_read(None, consistency, Counter::default());
-        let mut page = self.read_page(&read, self.compute_deadline()).await?;
-        chain.with_value &=
-            !page.get_latest().is_some_and(|latest| latest.header.is_removed(chain.min_version));
-        self.complete_chain(chain, &mut page).await?;
-        Ok(page)
+    async fn read_chain(&self, chain: Chain<'_>, consistency: Consistency) -> Result<ProvedPage> {
+        let (mut min_counter, mut known_links) = (Counter::default(), Vec::new());
+        loop {
+            let read = chain.create_read(None, consistency, min_counter);
+            let mut page = self.read_page(&read, self.compute_deadline()).await?;
+            match self.complete_chain(chain, &mut page, &known_links).await? {
+                Some(counter) => (min_counter, known_links) = (counter, page.records),
+                None => return Ok(page),
+            }
+        }
     }
 
-    /// Appends links to `page` down to `chain.min_version`. Their hashes are known, so one replica suffices.
-    async fn complete_chain(&self, chain: Chain<'_>, page: &mut ProvedPage) -> Result<()> {
-        while let Some(start) = page.get_next_link() {
-            let read = chain.create_read(Some(start), Consistency::AllowStale, page.head.head.counter);
-            let older = self.read_page(&read, self.compute_deadline()).await?.records;
-            verify_link(&page.records[page.records.len() - 1].header, &older[0].header, chain.min_version)?;
-            page.records.extend(older);
+    /// Appends the links that `page` lacks, from `known_links` where those continue it. Their hashes are known, so one
+    /// replica suffices. If the owner has removed what `page` needs, returns the counter of a head that shows that.
+    async fn complete_chain(
+        &self,
+        chain: Chain<'_>,
+        page: &mut ProvedPage,
+        known_links: &[Record],
+    ) -> Result<Option<Counter>> {
+        while page.lacks_links() {
+            let last = &page.records[page.records.len() - 1].header;
+            let known_index = known_links.partition_point(|link| link.header.counter > last.counter);
+            if let [known, next, ..] = &known_links[known_index..]
+                && known.header == *last
+            {
+                page.records.push(next.clone());
+                continue;
+            }
+            let read = chain.create_read(
+                Some(last.compute_link_id()),
+                Consistency::AllowStale,
+                page.head.head.counter,
+            );
+            let older = self.read_page(&read, self.compute_deadline()).await?;
+            let [is_removed, was_removed] =
+                [&older, &*page].map(|page| page.records[0].header.is_removed(chain.range.min_version));
+            if chain.with_value && is_removed && !was_removed {
+                return Ok(Some(older.head.head.counter));
+            }
+            page.records.extend(older.records.into_iter().skip(2));
         }
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -130,19 +160,14 @@ impl<E: Environment> RecordClient<E> {
 struct Chain<'a> {
     owner: LabId,
     key: &'a Key,
-    min_version: u64,
+    range: HistoryRange,
     with_value: bool,
 }
 
 impl Chain<'_> {
-    fn create_read(self, start: Option<Hash>, consistency: Consistency, min_counter: Counter) -> Read {
-        let Self { owner, key, min_version, with_value } = self;
-        let content = Content::History { start, min_version, with_value };
+    fn create_read(self, start: Option<LinkId>, consistency: Consistency, min_counter: Counter) -> Read {
+        let Self { owner, key, range, with_value } = self;
+        let content = Content::History { start, range, with_value };
         Read { owner, query: Query::point(key.as_bytes()), content, consistency, min_counter }
     }
-}
-
-fn reports_missing_value(error: &Error) -> bool {
-    let (Error::Unavailable(answers) | Error::Verification(answers)) = error else { return false };
-    answers.0.iter().any(|(_, answer)| matches!(answer, NodeOutcome::MissingValue))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use jesper_tree::{ProvedEntry, verify_proof};
 use jesper_types::{
-    CertifiedHead, Hash, KeyRange, LabId, PossibleLoss, Proof, Query, RecordHeader, Shard,
+    CertifiedHead, HistoryRange, KeyRange, LabId, LinkId, PossibleLoss, Proof, Query, RecordHeader, Shard,
     fault_injection::{Rule, is_enforced},
     hash_values,
     wire::Record,
@@ -25,8 +25,10 @@ pub struct ProvedPage {
     pub next_start: Option<Vec<u8>>,
     /// No quorum confirmed that `head` is current.
     pub is_stale: bool,
-    /// For a history: `records` holds every link of this version and of all later ones.
+    /// For a history: `records` holds every link of this version and of all later ones up to `max_version`.
     pub min_version: Option<u64>,
+    /// Of the links above this version's original one, `records` may hold only a few. `u64::MAX` omits none.
+    pub max_version: u64,
     pub shard: Arc<Shard>,
     pub head: Arc<CertifiedHead>,
     /// The query that `proof` answers.
@@ -45,8 +47,8 @@ pub struct ProvedPage {
 pub(crate) enum Layout {
     /// One record per leaf.
     Entries,
-    /// Consecutive links from `start`, or from the one proved leaf, that do not pass `min_version`.
-    Chain { start: Option<Hash>, min_version: u64 },
+    /// The one proved leaf's link, and then the links of `range` from its predecessor or from `start`.
+    Chain { start: Option<LinkId>, range: HistoryRange },
 }
 
 impl ProvedPage {
@@ -85,11 +87,14 @@ impl ProvedPage {
         }
         let proved =
             verify_proof(&shard.get_tree_root(&head.head), &query, &proof).map_err(Violation::Proof)?;
-        let min_version = match layout {
+        let range = match layout {
             Layout::Entries => verify_entries(proved.entries(), &records).map(|()| None)?,
-            Layout::Chain { start, min_version } => {
-                verify_chain_start(&query, proved.entries(), start, &records)?;
-                verify_chain(&records, min_version).map(|()| Some(min_version))?
+            Layout::Chain { start, range } => {
+                if query != Query::point(&query.range.start) {
+                    return Err(Violation::Malformed("a history needs a point query".into()));
+                }
+                verify_entries(proved.entries(), &records[..records.len().min(1)])?;
+                verify_chain(&records, start, range).map(|()| Some(range))?
             }
         };
         if records.iter().any(|record| record.header.counter.commit > head.head.counter) {
@@ -104,7 +109,8 @@ impl ProvedPage {
             covered,
             next_start,
             is_stale: true,
-            min_version,
+            min_version: range.map(|range| range.min_version),
+            max_version: range.map_or(u64::MAX, |range| range.max_version),
             shard,
             head,
             query,
@@ -115,9 +121,24 @@ impl ProvedPage {
         })
     }
 
-    /// Returns the hash of the next link if this history has not reached `min_version`.
-    pub(crate) fn get_next_link(&self) -> Option<Hash> {
-        get_next_link(&self.records.last()?.header, self.min_version?)
+    /// Returns whether this is a history that has not reached `min_version`.
+    pub(crate) fn lacks_links(&self) -> bool {
+        let range =
+            self.min_version.map(|min_version| HistoryRange { min_version, max_version: self.max_version });
+        range.zip(self.records.last()).is_some_and(|(range, last)| !range.is_last_link(&last.header))
+    }
+
+    /// For a history: returns whether it holds every link from the latest down to `min_version`.
+    pub(crate) fn has_all_links(&self) -> bool {
+        self.list_consecutive_links().len() == self.records.len()
+    }
+
+    /// For a history: returns the last links, between which none is skipped.
+    pub(crate) fn list_consecutive_links(&self) -> &[Record] {
+        let is_next = |newer: &Record, older: &Record| {
+            newer.header.get_previous_chain_bytes() == older.header.chain_bytes
+        };
+        self.records.chunk_by(is_next).next_back().unwrap_or_default()
     }
 
     /// Ends the page before the record at `index`.
@@ -128,21 +149,20 @@ impl ProvedPage {
     }
 }
 
-/// Verifies that `older` is the link that `newer` replaced.
-pub(super) fn verify_link(
-    newer: &RecordHeader,
-    older: &RecordHeader,
-    min_version: u64,
-) -> Result<(), Violation> {
-    let is_predecessor = get_next_link(newer, min_version) == Some(older.compute_hash())
-        && older.key == newer.key
-        && older.counter < newer.counter
-        && older.version.checked_add(u64::from(!newer.is_amendment)) == Some(newer.version);
-    if is_predecessor { Ok(()) } else { Err(Violation::BrokenHistory) }
-}
-
-fn get_next_link(header: &RecordHeader, min_version: u64) -> Option<Hash> {
-    header.previous.filter(|_| header.version > min_version || header.is_amendment)
+/// Verifies that `older` may follow `newer` in a history of `range`.
+fn verify_link(newer: &RecordHeader, older: &RecordHeader, range: HistoryRange) -> Result<(), Violation> {
+    let hash = older.compute_hash();
+    let is_named = match newer.previous == Some(hash) {
+        true => older.version.checked_add(u64::from(!newer.is_amendment)) == Some(newer.version),
+        false => {
+            newer.skip_hashes.contains(&hash)
+                && older.version <= newer.version
+                && range.allows_skip_to(older.version)
+        }
+    };
+    let is_valid =
+        is_named && !range.is_last_link(newer) && older.key == newer.key && older.counter < newer.counter;
+    if is_valid { Ok(()) } else { Err(Violation::BrokenHistory) }
 }
 
 fn verify_entries(entries: &[ProvedEntry], records: &[Record]) -> Result<(), Violation> {
@@ -174,24 +194,19 @@ fn verify_values(records: &[Record]) -> Result<(), Violation> {
     if is_valid { Ok(()) } else { Err(Violation::ValueMismatch) }
 }
 
-fn verify_chain_start(
-    query: &Query,
-    entries: &[ProvedEntry],
-    start: Option<Hash>,
-    records: &[Record],
-) -> Result<(), Violation> {
-    if *query != Query::point(&query.range.start) {
-        return Err(Violation::Malformed("a history needs a point query".into()));
-    }
-    match start {
-        None => verify_entries(entries, &records[..records.len().min(1)]),
-        Some(_) if records.first().map(|record| record.header.compute_hash()) == start => Ok(()),
-        Some(_) => Err(Violation::BrokenHistory),
-    }
-}
-
-fn verify_chain(records: &[Record], min_version: u64) -> Result<(), Violation> {
-    records.windows(2).try_for_each(|pair| verify_link(&pair[0].header, &pair[1].header, min_version))?;
+fn verify_chain(records: &[Record], start: Option<LinkId>, range: HistoryRange) -> Result<(), Violation> {
+    let records = match (start, records) {
+        (None, _) => records,
+        // A page with only the start would make no progress.
+        (Some(start), [_, first, older @ ..])
+            if first.header.compute_link_id() == start
+                && (!older.is_empty() || range.is_last_link(&first.header)) =>
+        {
+            &records[1..]
+        }
+        (Some(_), _) => return Err(Violation::BrokenHistory),
+    };
+    records.windows(2).try_for_each(|pair| verify_link(&pair[0].header, &pair[1].header, range))?;
     let hides_versions =
         |header: &RecordHeader| header.previous.is_none() && (header.version != 1 || header.is_amendment);
     if records.last().is_some_and(|record| hides_versions(&record.header)) {

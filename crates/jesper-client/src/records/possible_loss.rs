@@ -131,11 +131,11 @@ impl<E: Environment> RecordClient<E> {
         let Some(loss) = page.unaccepted_loss.as_ref().filter(|_| !page.is_stale) else { return Ok(()) };
         // Versions after the seal reuse the lost numbers, so only the latest version is independent of the loss.
         let names_version =
-            matches!(content, Content::History { min_version, .. } if min_version != u64::MAX);
+            matches!(content, Content::History { range, .. } if range.min_version != u64::MAX);
         let is_exempt = !names_version
             && page.query.range == KeyRange::point(&page.query.range.start)
             && page.records.last().is_some_and(|oldest| loss.precedes_version(&oldest.header))
-            && page.get_next_link().is_none();
+            && !page.lacks_links();
         if is_exempt { Ok(()) } else { Err(self.create_loss_error(loss)) }
     }
 

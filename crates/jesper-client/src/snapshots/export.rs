@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{OpenSnapshot, Snapshot};
 use crate::{Consistency, Object, ObjectError, ObjectResult, ProofClaim};
 
-pub const EXPORT_FORMAT: FileFormat = FileFormat { magic: b"jesper-snapshot", version: 4 };
+pub const EXPORT_FORMAT: FileFormat = FileFormat { magic: b"jesper-snapshot", version: 5 };
 const MAX_OBJECTS_IN_FLIGHT: usize = 64;
 
 /// Counts the objects of an export.

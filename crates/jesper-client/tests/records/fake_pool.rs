@@ -313,19 +313,20 @@ impl FakeShard {
             value: link.value.clone().filter(|_| with_value),
         };
         let records = match read.content {
-            Content::History { start, min_version, with_value } => {
-                let links = chains
-                    .flatten()
-                    .rev()
-                    .skip_while(|link| start.is_some_and(|start| link.header.compute_hash() != start));
+            Content::History { start, range, with_value } => {
+                let links = Vec::from_iter(chains.flatten().rev());
+                let latest = start.and(links.first()).map(|link| copy_link(link, false));
+                let links = links
+                    .into_iter()
+                    .skip_while(|link| start.is_some_and(|start| link.header.compute_link_id() != start));
                 let links = links
                     .enumerate()
-                    .take_while(|(index, link)| *index == 0 || link.header.version >= min_version);
+                    .take_while(|(index, link)| *index == 0 || link.header.version >= range.min_version);
                 // Short pages exercise paging.
-                links
+                let links = links
                     .take(3)
-                    .map(|(_, link)| copy_link(link, with_value && link.header.version == min_version))
-                    .collect()
+                    .map(|(_, link)| copy_link(link, with_value && link.header.version == range.min_version));
+                latest.into_iter().chain(links).collect()
             }
             content => {
                 chains.map(|chain| copy_link(chain.last().unwrap(), content == Content::Values)).collect()

@@ -7,137 +7,74 @@ use jesper_types::{wire::*, *};
 
 use crate::context::Context;
 
-const MAX_HISTORY_CURSORS: usize = 64;
-/// A later step of a search may first pass this many walk budgets of links that were written since the previous one.
-const NEW_LINKS_BUDGET_FACTOR: u64 = 8;
 /// A history read that misses the page cache loads this many links before it is repeated.
 const PREFETCHED_LINK_COUNT: usize = 64;
 
-/// Where the shard's recent history pages ended, so that a later page does not walk the chain again.
-#[derive(Default)]
-pub(super) struct HistoryCursors(Vec<HistoryCursor>);
-
-struct HistoryCursor {
-    /// The key's latest link at the time. The cursor applies only to a walk that reaches it.
-    latest: RecordLocation,
-    next: RecordLocation,
-    next_hash: Option<Hash>,
-}
-
-/// What the earlier steps of one read have found. Each part applies only if the current chain still reaches the
-/// location from which it started, so it never refers to a freed record.
+/// What the earlier steps of one read have found.
 #[derive(Default)]
 pub(super) struct ReadProgress {
-    search: Option<StartSearch>,
-    /// An amendment, and an older link of the same version.
+    /// An amendment, and an older link of the same version. It applies only while that amendment is the latest link.
     value_link: Option<(RecordLocation, RecordLocation)>,
-}
-
-#[derive(Clone, Copy)]
-struct StartSearch {
-    latest: RecordLocation,
-    next: RecordLocation,
-    /// The first link that a cursor skipped. If the start does not follow the cursor, the search continues here.
-    skipped: Option<RecordLocation>,
 }
 
 pub(super) fn read_records(
     context: &mut Context,
     locations: &[RecordLocation],
     request: &ReadRequest,
-    cursors: &mut HistoryCursors,
     progress: &mut ReadProgress,
 ) -> Result<Vec<Record>, ReadError> {
-    let result = read_cached_records(context, locations, request, cursors, progress);
-    if let Content::History { min_version, .. } = request.content
-        && let Err(ReadError::Store(StoreError::Deferred { position })) = result
-    {
+    let Content::History { start, range, with_value } = request.content else {
+        return read_entries(context, locations, request, progress);
+    };
+    let Some(&latest) = locations.first() else { return Ok(Vec::new()) };
+    let result = read_history(&context.ledger, &request.shard, latest, start, range, with_value);
+    if let Err(ReadError::Store(StoreError::Deferred { position })) = result {
         let mut link_count = 0;
         context.ledger.prefetch_chain(position, move |link| {
             link_count += 1;
-            let is_needed = link.version > min_version && link_count < PREFETCHED_LINK_COUNT;
+            let may_skip = !link.skip_hashes.is_empty()
+                && range.allows_skip_to(link.version)
+                && link_count == 1
+                && (position == latest || link.count_skip_levels() > 0);
+            let is_needed =
+                link.version > range.min_version && link_count < PREFETCHED_LINK_COUNT && !may_skip;
             if is_needed { PrefetchStep::ReadPredecessor } else { PrefetchStep::Stop }
         });
     }
     result
 }
 
-fn read_cached_records(
-    context: &mut Context,
-    locations: &[RecordLocation],
-    request: &ReadRequest,
-    cursors: &mut HistoryCursors,
-    progress: &mut ReadProgress,
+fn read_history(
+    ledger: &Ledger,
+    shard_id: &ShardId,
+    latest: RecordLocation,
+    start: Option<LinkId>,
+    range: HistoryRange,
+    with_value: bool,
 ) -> Result<Vec<Record>, ReadError> {
-    let Content::History { start, min_version, with_value } = request.content else {
-        return read_entries(context, locations, request, progress);
-    };
-    let Some(&latest) = locations.first() else { return Ok(Vec::new()) };
-    let (ledger, mut records) = (&context.ledger, Vec::<Record>::new());
-    let is_last = |header: &RecordHeader| header.version <= min_version && !header.is_amendment;
+    let latest = ledger.read_record(latest)?;
+    let mut records = Vec::from_iter(start.map(|_| Record { header: latest.header.clone(), value: None }));
     let mut next = match start {
-        Some(hash) => find_start(ledger, latest, hash, is_last, cursors, &mut progress.search)?,
-        None => Some(latest),
+        Some(start) => ledger
+            .seek_link(shard_id, &latest, |link| link.chain_bytes > start.chain_bytes)?
+            .filter(|link| link.header.compute_link_id() == start),
+        None => Some(latest.clone()),
     };
-    while let Some(location) = next.filter(|_| records.len() < MAX_PAGE_ENTRIES as usize) {
-        let stored = ledger.read_record(location)?;
-        next = stored.previous.filter(|_| !is_last(&stored.header));
-        let has_value = is_last(&stored.header)
-            && with_value
-            && stored.header.is_live
-            && !ledger.read_record(latest)?.header.is_removed(stored.header.version);
-        let value = has_value.then(|| ledger.read_value(&stored).ok()).flatten();
-        records.push(Record { header: stored.header, value });
+    if let Some(first) = next.as_ref().filter(|first| !first.header.skip_hashes.is_empty()) {
+        // This adds the skip targets that the chain index lacks.
+        ledger.seek_link(shard_id, first, |link| link.version > range.max_version.max(range.min_version))?;
     }
-    if let Some(next) = next {
-        if cursors.0.len() == MAX_HISTORY_CURSORS {
-            cursors.0.remove(0);
-        }
-        let next_hash = records.last().and_then(|record| record.header.previous);
-        cursors.0.push(HistoryCursor { latest, next, next_hash });
+    while let Some(link) = next {
+        let is_last = range.is_last_link(&link.header);
+        let has_value =
+            is_last && with_value && link.header.is_live && !latest.header.is_removed(link.header.version);
+        let value = has_value.then(|| ledger.read_value(&link).ok()).flatten();
+        let has_next = !is_last && records.len() + 1 < MAX_PAGE_ENTRIES as usize;
+        let location = has_next.then(|| ledger.find_next_proof_link(shard_id, &link, range)).flatten();
+        next = location.map(|location| ledger.read_record(location)).transpose()?;
+        records.push(Record { header: link.header, value });
     }
     Ok(records)
-}
-
-/// Does one step of the search for the link with hash `start`, between `latest` and the link that satisfies `is_last`.
-fn find_start(
-    ledger: &Ledger,
-    latest: RecordLocation,
-    start: Hash,
-    is_last: impl Fn(&RecordHeader) -> bool,
-    cursors: &HistoryCursors,
-    search: &mut Option<StartSearch>,
-) -> Result<Option<RecordLocation>, ReadError> {
-    let find_cursor = |location| {
-        let candidates = cursors.0.iter().filter(|cursor| cursor.latest == location);
-        candidates.max_by_key(|cursor| cursor.next_hash == Some(start))
-    };
-    let (mut next, mut skipped, mut has_jumped) = (Some(latest), None, false);
-    let mut budget_bytes = ledger.get_walk_budget() * search.map_or(1, |_| NEW_LINKS_BUDGET_FACTOR);
-    while let Some(location) = next.or_else(|| skipped.take()) {
-        if let Some(earlier) = search.filter(|earlier| !has_jumped && earlier.latest == location) {
-            (next, skipped, has_jumped) = (Some(earlier.next), earlier.skipped, true);
-            budget_bytes = ledger.get_walk_budget();
-            continue;
-        }
-        if budget_bytes == 0 {
-            *search = Some(StartSearch { latest, next: location, skipped });
-            return Err(ReadError::Unfinished { next: location });
-        }
-        let stored = ledger.read_record(location)?;
-        if stored.header.compute_hash() == start {
-            return Ok(Some(location));
-        }
-        budget_bytes = budget_bytes.saturating_sub(stored.header.count_link_bytes());
-        next = stored.previous.filter(|_| !is_last(&stored.header));
-        if !has_jumped
-            && search.is_none()
-            && let Some(cursor) = find_cursor(location)
-        {
-            (skipped, has_jumped) = (next.replace(cursor.next), true);
-        }
-    }
-    Ok(None)
 }
 
 fn read_entries(

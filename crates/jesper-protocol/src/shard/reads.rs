@@ -11,7 +11,7 @@ use jesper_types::{
 
 use super::{
     LocalShard,
-    page_records::{HistoryCursors, ReadProgress, read_records},
+    page_records::{ReadProgress, read_records},
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -40,7 +40,6 @@ pub(super) struct WaitingReads {
     /// Caches the number of a lab's reads until the next flush.
     lab_counts: BTreeMap<LabId, usize>,
     has_ready_read: bool,
-    history_cursors: HistoryCursors,
 }
 
 struct WaitingRead {
@@ -265,9 +264,8 @@ impl LocalShard {
         let sequence = certified.head.counter.sequence;
         let (proof, locations) = context.ledger.prove(&self.shard.id, sequence, &request.query);
         let watermark = request.watermark_sequence.filter(|&watermark| watermark < sequence);
-        let cursors = &mut self.waiting_reads.history_cursors;
         context.ledger.begin_deferral();
-        let records = read_records(context, &locations, request, cursors, &mut read.progress);
+        let records = read_records(context, &locations, request, &mut read.progress);
         let watermark_path = watermark.map_or_else(Vec::new, |watermark| {
             context.ledger.prove_head(&self.shard.id, watermark, sequence)
         });

@@ -69,7 +69,7 @@ pub fn send_arbitrary_messages_during_faults(simulation: &mut Simulation, _: Rol
     simulation.check_isolated_nodes(LYING_LAB)
 }
 
-/// Another lab requests a large page, and histories with an unknown start, from every replica at once.
+/// Another lab requests a large page, and long histories, from every replica at once.
 pub fn flood_with_expensive_reads(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let shard = write_long_chain(simulation, roles)?;
     let operation = Operation::Put { value: vec![1; 1 << 20].into(), metadata: Vec::new() };
@@ -79,7 +79,8 @@ pub fn flood_with_expensive_reads(simulation: &mut Simulation, roles: Roles) -> 
     simulation.run_for(2 * SECOND)?;
     let source = Endpoint::Client(simulation.add_client(LYING_LAB));
     simulation.network.diversion = Some(Box::new(move |packet| packet.destination == source));
-    let history = Content::History { start: Some([0; 32]), min_version: 0, with_value: false };
+    let history =
+        Content::History { start: None, range: HistoryRange::from_min_version(1), with_value: false };
     for index in roles.replicas {
         simulation.inject_fault(Fault::Pause, index, 10 * MILLISECOND)?;
         for (key_index, content, request_count) in [(0, history, 40), (1, Content::Values, 200)] {

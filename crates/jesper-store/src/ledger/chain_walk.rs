@@ -2,8 +2,9 @@
 //! returns [`ReadError::Unfinished`]. The caller owns the progress, so no other lab's walk can evict it.
 
 use foldhash::HashMap;
-use jesper_types::RecordHeader;
+use jesper_types::{HistoryRange, RecordHeader, ShardId};
 
+use super::chain_index::{ChainIndex, IndexedLink};
 use super::release::RemovedVersions;
 use super::{Ledger, RecordLocation, StoredRecord};
 use crate::ReadError;
@@ -61,23 +62,67 @@ impl Ledger {
         self.find_link_within(next, &mut budget_bytes, |link| is_match(&link.header))
     }
 
-    /// Returns the total size of `versions` in the chain from `start`, or `None` if an index lacks some of their links.
+    /// Returns the newest link from `start` down that does not satisfy `is_above`, which must hold for all newer ones.
+    /// `start` must be a link of the shard's current chain. The chain index holds the progress, so after
+    /// [`ReadError::Unfinished`] the caller repeats the same call.
+    pub fn seek_link(
+        &self,
+        shard_id: &ShardId,
+        start: &StoredRecord,
+        is_above: impl Fn(&IndexedLink) -> bool,
+    ) -> Result<Option<StoredRecord>, ReadError> {
+        let (index, mut budget_bytes) = (&self.state.shards[shard_id].chain_index, self.get_walk_budget());
+        let mut link = start.clone();
+        while is_above(&IndexedLink::new(&link.header, link.location())) {
+            let is_new_entry = index.add_link(&link.header, link.location());
+            let Some(next) = index.find_next_location(&link, &is_above) else { return Ok(None) };
+            if is_new_entry && budget_bytes == 0 {
+                return Err(ReadError::Unfinished { next });
+            }
+            budget_bytes = budget_bytes.saturating_sub(link.header.count_link_bytes());
+            link = self.load_record(next)?;
+        }
+        Ok(Some(link))
+    }
+
+    /// Returns the location of the link that follows `link` in the shortest proof of `range`, among the indexed ones.
+    pub fn find_next_proof_link(
+        &self,
+        shard_id: &ShardId,
+        link: &StoredRecord,
+        range: HistoryRange,
+    ) -> Option<RecordLocation> {
+        let (index, header) = (&self.state.shards[shard_id].chain_index, &link.header);
+        let find_target = |level| {
+            let boundary = header.get_skip_boundary(level);
+            let target = index.find_oldest_link(&header.key, |indexed| indexed.chain_bytes >= boundary)?;
+            // If the index lacks the target, this is a later link.
+            let is_target = target.chain_bytes < header.chain_bytes && target.is_first_link_from(boundary);
+            (is_target && range.allows_skip_to(target.version)).then_some(target.location)
+        };
+        let level_count = if range.allows_skip_to(header.version) { header.skip_hashes.len() } else { 0 };
+        (0..level_count).rev().find_map(find_target).or(link.previous)
+    }
+
+    /// Returns the total size of `versions` in the current chain from `start`, or `None` if an index lacks some of
+    /// their links.
     pub(super) fn sum_stored_value_sizes(
         &self,
+        index: &ChainIndex,
         start: RecordLocation,
         versions: &RemovedVersions,
         progress: &mut ExpiryWalks,
     ) -> Result<Option<u64>, ReadError> {
         let initial = ExpiryWalk { next: Some(start), byte_count: 0, is_complete: false };
         let walk = progress.walks.entry((start, versions.clone())).or_insert(initial);
-        let result = self.find_link_within(walk.next, &mut progress.budget_bytes, |link| {
+        while let Some(link) = self.find_link_within(walk.next, &mut progress.budget_bytes, |_| true)? {
+            index.add_link(&link.header, link.location());
             if versions.contains_link(&link.header) {
                 walk.byte_count += u64::from(link.header.value_size);
             }
             walk.is_complete = versions.is_last_link(&link.header);
-            walk.next = link.previous.filter(|_| !walk.is_complete);
-            walk.is_complete
-        });
-        result.map(|_| walk.is_complete.then_some(walk.byte_count))
+            walk.next = versions.find_next_location(Some(index), &link);
+        }
+        Ok(walk.is_complete.then_some(walk.byte_count))
     }
 }

@@ -2,12 +2,15 @@
 //!
 //! The file is a sequence of frames: the position and the state; the parts of the garbage; and then for
 //! each tree its leaves in key order. An empty frame ends each list. The trees are pinned immutable versions.
+//! A last frame follows for each shard with a chain index.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
 
 use jesper_tree::{Forest, Hash, Leaf, Root};
+use jesper_types::ShardId;
 
+use super::chain_index::IndexedChains;
 use super::release::ReleaseWork;
 use super::{DurableState, Ledger};
 use crate::log::frame::{append_file_part, encode_file_part, read_file_part};
@@ -30,6 +33,7 @@ pub(super) struct CheckpointWriter {
     /// What becomes reclaimable once the checkpoint is durable.
     pending_garbage: Vec<Garbage>,
     remaining_roots: VecDeque<Root>,
+    remaining_indexes: Vec<(ShardId, IndexedChains)>,
     phase: Phase,
 }
 
@@ -58,6 +62,10 @@ impl Ledger {
             info,
             pending_garbage: self.log.take_pending_garbage(),
             remaining_roots: self.state.list_roots().map(|root| self.forest.retain(*root)).collect(),
+            remaining_indexes: (self.list_shards().into_iter())
+                .map(|shard_id| (shard_id, self.state.shards[&shard_id].chain_index.copy_chains()))
+                .filter(|(_, chains)| !chains.is_empty())
+                .collect(),
             phase: Phase::PendingGarbage { next_index: 0 },
         }
     }
@@ -112,7 +120,10 @@ impl Ledger {
                 }
             }
             Phase::Leaves { next_key } => {
-                let Some(&root) = writer.remaining_roots.front() else { return false };
+                let Some(&root) = writer.remaining_roots.front() else {
+                    let index = writer.remaining_indexes.pop();
+                    return index.map(|index| append_file_part(bytes, &index, offset)).is_some();
+                };
                 let leaves = self.list_leaves(root, next_key);
                 append_file_part(bytes, &leaves, offset);
                 *next_key = leaves.last().map(|(key, _)| [key, &[0][..]].concat()).unwrap_or_default();
@@ -159,6 +170,11 @@ pub(super) fn load_checkpoint(
     let garbage = garbage.collect::<Result<_, _>>()?;
     for root in state.list_roots() {
         *root = load_tree(disk, &*file, &mut offset, forest)?;
+    }
+    let files = disk.list_files()?;
+    while files.iter().any(|file| file.name == CHECKPOINT_FILE && offset < file.length) {
+        let (shard_id, chains) = read_file_part(disk, &*file, CHECKPOINT_FILE, &mut offset)?;
+        state.get_shard_mut(&shard_id).chain_index.replace_chains(chains);
     }
     Ok(Some((CheckpointInfo { position, byte_count: offset }, state, garbage)))
 }

@@ -19,6 +19,7 @@ use crate::log::{FRAME_HEADER_BYTES, describe_undecodable_entry};
 const IS_LIVE: u8 = 1;
 const IS_AMENDMENT: u8 = 2;
 const HAS_PREVIOUS: u8 = 4;
+const HAS_SKIP_HASHES: u8 = 8;
 
 /// `links` are the locations of the predecessor and of the value.
 pub(super) fn encode_record(
@@ -32,7 +33,8 @@ pub(super) fn encode_record(
     buffer.push(
         u8::from(header.is_live) * IS_LIVE
             + u8::from(header.is_amendment) * IS_AMENDMENT
-            + u8::from(header.previous.is_some()) * HAS_PREVIOUS,
+            + u8::from(header.previous.is_some()) * HAS_PREVIOUS
+            + u8::from(!header.skip_hashes.is_empty()) * HAS_SKIP_HASHES,
     );
     append_bytes(buffer, header.key.as_bytes());
     append_bytes(buffer, &header.metadata);
@@ -44,6 +46,9 @@ pub(super) fn encode_record(
     append_integers(buffer, links.map(|link| link.map_or(0, |position| location - position)));
     append_integers(buffer, [header.retained_bytes, header.chain_bytes, header.removed.len() as u64]);
     header.removed.iter().for_each(|range| append_integers(buffer, [range.first, range.last]));
+    if !header.skip_hashes.is_empty() {
+        append_bytes(buffer, header.skip_hashes.as_flattened());
+    }
 }
 
 pub(super) fn decode_record(location: RecordLocation, payload: &[u8]) -> Option<StoredRecord> {
@@ -78,6 +83,10 @@ pub(super) fn decode_record(location: RecordLocation, payload: &[u8]) -> Option<
         removed: removed.collect::<Option<_>>()?,
         retained_bytes,
         chain_bytes,
+        skip_hashes: match flags & HAS_SKIP_HASHES {
+            0 => Vec::new(),
+            _ => reader.read_bytes()?.as_chunks().0.to_vec(),
+        },
     };
     let extent = location..location + (FRAME_HEADER_BYTES + payload.len()) as u64;
     reader.0.is_empty().then_some(StoredRecord { header, previous, value_location, extent })

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{CertifiedHead, Descriptor, Receipt, ShardId};
 
+use super::chain_index::IndexedChains;
 use super::encoding::{encode_put_commit, is_put_commit};
 use super::import::ImportedState;
 use super::shard::{ShardState, TailCommit};
@@ -67,6 +68,11 @@ pub(super) enum Event {
     /// Erases the settled values of a shard that keeps none.
     EraseFreedValues {
         shard_id: ShardId,
+    },
+    /// Follows `FinishImport`, with the entries of the changed keys.
+    IndexChains {
+        shard_id: ShardId,
+        chains: IndexedChains,
     },
 }
 
@@ -142,6 +148,9 @@ impl Ledger {
             Event::AppendToArchive(extent) => self.state.archive.push(extent),
             Event::EraseShard { shard_id } => self.apply_erasure(&shard_id),
             Event::EraseFreedValues { shard_id } => self.queue_value_erasure(&shard_id),
+            Event::IndexChains { shard_id, chains } => {
+                self.state.get_shard_mut(&shard_id).chain_index.replace_chains(chains);
+            }
             Event::Discard(extent) => self.log.erase_extent(extent),
         }
     }

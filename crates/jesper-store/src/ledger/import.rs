@@ -10,8 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_tree::{Forest, Hash, KeyRange, Leaf, Proof, ProvedEntry, Root, verify_proof};
 use jesper_types::wire::Record;
-use jesper_types::{CertifiedHead, Head, Key, RecordHeader, ShardId, Signed};
+use jesper_types::{CertifiedHead, Head, Key, MIN_SKIP_BYTES, RecordHeader, ShardId, Signed};
 
+use super::chain_index::{IndexedChains, IndexedLink};
 use super::event::Event;
 use super::export::{TransferScope, is_lost_value};
 use super::head_log::HeadLog;
@@ -38,6 +39,8 @@ pub(super) struct Import {
     updates: Vec<(Vec<u8>, Leaf)>,
     /// The leaf of `chain`, if an earlier page has stored its first links.
     unfinished_leaf: Option<(Vec<u8>, Leaf)>,
+    /// The index entries of the completed chains that are long enough to have any.
+    indexed_chains: IndexedChains,
     imported: ImportedState,
 }
 
@@ -70,6 +73,8 @@ struct Chain {
     has_purge: bool,
     /// The links that are not stored yet, with their values' locations.
     links: Vec<(RecordHeader, Option<u64>)>,
+    /// The stored skip targets, newest first.
+    indexed_links: Vec<IndexedLink>,
     referrer: Referrer,
 }
 
@@ -115,10 +120,11 @@ impl Ledger {
         let empty = is_replacing.then(|| ShardState::new(held.descriptor.clone(), held.keeps_values));
         let shard = empty.as_ref().unwrap_or(held);
         let mut scope = TransferScope::new(next_sequence, shard.keeps_values, target.head.timestamp);
-        let (ranges, imported) = if let Some(suspended) = self.imports.remove(shard_id) {
+        let (ranges, indexed_chains, imported) = if let Some(suspended) = self.imports.remove(shard_id) {
             // Each transfer sends all term heads.
             (
                 suspended.resume_point.ranges,
+                suspended.indexed_chains,
                 ImportedState { target, term_heads: Vec::new(), ..suspended.imported },
             )
         } else {
@@ -133,7 +139,7 @@ impl Ledger {
                 releases: Vec::new(),
                 root: self.forest.retain(shard.settled_root),
             };
-            (Vec::new(), imported)
+            (Vec::new(), IndexedChains::new(), imported)
         };
         scope.resumed_ranges = ranges.clone().into();
         let import = Import {
@@ -147,6 +153,7 @@ impl Ledger {
             chain: None,
             updates: Vec::new(),
             unfinished_leaf: None,
+            indexed_chains,
             imported,
         };
         self.imports.insert(*shard_id, import);
@@ -198,6 +205,9 @@ impl Ledger {
                 self.record_event(Event::CreateShard { descriptor, keeps_values });
             }
             self.record_event(Event::FinishImport { shard_id: *shard_id, imported: import.imported });
+            if !import.indexed_chains.is_empty() {
+                self.record_event(Event::IndexChains { shard_id: *shard_id, chains: import.indexed_chains });
+            }
         } else {
             self.imports.insert(*shard_id, import);
         }
@@ -247,7 +257,7 @@ impl Ledger {
         }
         if let Some(mut chain) = import.chain.take() {
             let is_first_part = matches!(chain.referrer, Referrer::Leaf(_));
-            chain.referrer = self.store_links(import, std::mem::take(&mut chain.links), chain.referrer, None);
+            self.store_links(import, &mut chain, None);
             if is_first_part {
                 import.unfinished_leaf = import.updates.pop();
             }
@@ -307,6 +317,7 @@ impl Ledger {
                     value_bytes: 0,
                     has_purge: false,
                     links: Vec::with_capacity(1),
+                    indexed_links: Vec::new(),
                     referrer: Referrer::Leaf(entry),
                 }
             }
@@ -365,8 +376,22 @@ impl Ledger {
             None => {}
         }
         import.updates.extend(import.unfinished_leaf.take());
-        self.store_links(import, chain.links, chain.referrer, base_location.filter(|_| is_connected));
+        self.store_links(import, &mut chain, base_location.filter(|_| is_connected));
+        self.index_chain(shard_id, import, chain, summary.previous_chain_bytes * u64::from(is_connected));
         Ok(())
+    }
+
+    /// Notes the index entries of the completed `chain`, which continues the held links up to `base_chain_bytes`.
+    fn index_chain(&self, shard_id: &ShardId, import: &mut Import, chain: Chain, base_chain_bytes: u64) {
+        let RecordHeader { key, chain_bytes, .. } = chain.latest;
+        if chain_bytes >= MIN_SKIP_BYTES {
+            let held_links = import.indexed_chains.remove(&key);
+            let mut links =
+                held_links.unwrap_or_else(|| self.state.shards[shard_id].chain_index.list_links(&key));
+            links.retain(|link| link.chain_bytes <= base_chain_bytes);
+            links.extend(chain.indexed_links.into_iter().rev());
+            import.indexed_chains.insert(key, links);
+        }
     }
 
     /// An I/O error also requests the unreadable headers of the proof's later keys, so that one retry suffices for them.
@@ -409,28 +434,26 @@ impl Ledger {
         }
     }
 
-    /// Stores `links` as a chain that continues at `previous`, and points `referrer` to it.
-    /// Returns the referrer of any older links that a later page brings.
-    fn store_links(
-        &mut self,
-        import: &mut Import,
-        links: Vec<(RecordHeader, Option<u64>)>,
-        referrer: Referrer,
-        mut previous: Option<RecordLocation>,
-    ) -> Referrer {
+    /// Stores the unstored links of `chain`, which continue at `previous`, and points its referrer to them.
+    /// The oldest one becomes the referrer of any links that a later page brings.
+    fn store_links(&mut self, import: &mut Import, chain: &mut Chain, mut previous: Option<RecordLocation>) {
+        let (links, indexed_count) = (std::mem::take(&mut chain.links), chain.indexed_links.len());
         let mut oldest = None;
         for (header, value_location) in links.iter().rev() {
-            previous = Some(append_record(&mut self.log, header, previous, *value_location));
+            let location = append_record(&mut self.log, header, previous, *value_location);
+            if header.count_skip_levels() > 0 {
+                chain.indexed_links.insert(indexed_count, IndexedLink::new(header, location));
+            }
+            previous = Some(location);
             oldest = oldest.or(previous);
         }
-        let Some((oldest, newest)) = oldest.zip(previous) else { return referrer };
-        match referrer {
+        let Some((oldest, newest)) = oldest.zip(previous) else { return };
+        match std::mem::replace(&mut chain.referrer, Referrer::Link(oldest)) {
             Referrer::Link(location) => import.imported.deferred_links.push((location, newest)),
             Referrer::Leaf(entry) => {
                 import.updates.push((entry.key, create_leaf(&links[0].0, entry.digest, newest)));
             }
         }
-        Referrer::Link(oldest)
     }
 
     /// Only ascending heads of the imported log are stored, which bounds their number.

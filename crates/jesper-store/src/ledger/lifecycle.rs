@@ -81,7 +81,7 @@ impl Ledger {
             }
         }
         self.apply_truncation(parent_id, 0);
-        let parent = self.state.shards.remove(parent_id).expect("the shard is held");
+        let mut parent = self.state.shards.remove(parent_id).expect("the shard is held");
         self.exports.retain(|_, (shard_id, _)| shard_id != parent_id);
         self.scrubber.forget_chain();
         self.damage_search.forget_shard(parent_id);
@@ -106,6 +106,7 @@ impl Ledger {
                 settled_root: self.forest.restrict(parent.settled_root, &descriptor.range),
                 head_log: parent.head_log.clone(),
                 term_heads: parent.term_heads.clone(),
+                chain_index: parent.chain_index.extract_range(&descriptor.range),
                 ..ShardState::new(descriptor, parent.keeps_values)
             };
             self.state.shards.insert(successor.descriptor.compute_id(), successor);

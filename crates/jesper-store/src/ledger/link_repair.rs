@@ -192,6 +192,7 @@ impl Ledger {
             encode(&relocation),
         );
         self.relocations.extend([relocation]);
+        self.state.get_shard_mut(&damaged.shard_id).chain_index.remove_chain(&damaged.key);
         true
     }
 }

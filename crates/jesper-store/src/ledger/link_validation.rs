@@ -2,7 +2,7 @@
 //! depend on them. An import checks them, because a tree root authenticates any header that its signer chose.
 
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::{MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader, check_metadata_size};
+use jesper_types::{Hash, MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader, check_metadata_size};
 
 use crate::ImportError;
 
@@ -23,16 +23,19 @@ pub(super) fn validate_link(
         ("value_size", header.value_size as usize <= MAX_VALUE_BYTES),
         ("metadata", check_metadata_size(&header.key, &header.metadata).is_ok()),
         ("removed", has_valid_ranges),
+        ("skip_hashes", header.skip_hashes.is_empty() || header.previous.is_some()),
         ("chain_bytes", header.chain_bytes >= header.count_link_bytes()),
     ])
 }
 
 /// Checks that `older` can be the predecessor of `newer`.
 pub(super) fn validate_predecessor(newer: &LinkSummary, older: &RecordHeader) -> Result<(), ImportError> {
+    let is_legacy = newer.skip_hashes.is_empty() && older.skip_hashes.is_empty();
     check_fields([
         ("counter", (older.counter.commit.sequence, older.counter.index) < newer.position),
         ("version", older.version == newer.previous_version),
         ("chain_bytes", older.chain_bytes == newer.previous_chain_bytes),
+        ("skip_hashes", is_legacy || newer.skip_hashes == older.derive_skip_hashes(newer.previous_hash)),
     ])
 }
 
@@ -41,7 +44,9 @@ pub(super) struct LinkSummary {
     /// The link's own sequence, and its index in that commit.
     position: (u64, u32),
     previous_version: u64,
-    previous_chain_bytes: u64,
+    pub previous_chain_bytes: u64,
+    previous_hash: Hash,
+    skip_hashes: Vec<Hash>,
 }
 
 impl LinkSummary {
@@ -50,7 +55,9 @@ impl LinkSummary {
         Self {
             position: (header.counter.commit.sequence, header.counter.index),
             previous_version: header.version - u64::from(!header.is_amendment),
-            previous_chain_bytes: header.chain_bytes - header.count_link_bytes(),
+            previous_chain_bytes: header.get_previous_chain_bytes(),
+            previous_hash: header.previous.unwrap_or_default(),
+            skip_hashes: header.skip_hashes.clone(),
         }
     }
 }

@@ -9,6 +9,7 @@
 mod abandoned;
 mod archive;
 mod background;
+mod chain_index;
 mod chain_walk;
 mod checkpoint;
 mod damage_search;
@@ -43,6 +44,7 @@ use std::ops::Bound;
 
 pub use background::{LOG_BYTES_PER_CHECKPOINT_BYTE, StoreStatistics};
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use chain_index::IndexedLink;
 pub use chain_walk::ExpiryWalks;
 pub use damage_search::ChainLink;
 pub use deferral::{PrefetchStep, ReadTicket};

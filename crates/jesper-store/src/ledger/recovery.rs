@@ -86,9 +86,15 @@ impl Ledger {
             damage: Default::default(),
         };
         let mut damaged = DamagedShards::default();
+        ledger.load_relocations()?;
+        let checkpoint_relocations = std::mem::take(&mut ledger.relocations);
         ledger.replay_events(checkpoint.position, &mut damaged)?;
         ledger.rebuild_tails(&mut damaged)?;
         ledger.load_relocations()?;
+        if ledger.relocations != checkpoint_relocations {
+            // Entries can name the unreachable copies behind a corrupt record.
+            ledger.state.shards.values_mut().for_each(|shard| shard.chain_index = Default::default());
+        }
         ledger.load_reservations()?;
         ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
         ledger.log.finish_recovery(recovery)?;
@@ -165,6 +171,7 @@ impl Ledger {
                 for index in 0..=last_index {
                     let commit = &self.state.shards[shard_id].tail[index];
                     for record in self.load_intact_records(shard_id, commit, damaged)? {
+                        self.state.shards[shard_id].chain_index.add_link(&record.header, record.location());
                         self.collect_leaf(shard_id, record, pending)?;
                     }
                 }
@@ -177,6 +184,7 @@ impl Ledger {
                     if let Some(record) =
                         damaged.filter_damage_in(shard_id, extent, self.read_record_entry(location))?
                     {
+                        self.state.get_shard_mut(shard_id).chain_index.remove_chain(&record.header.key);
                         self.collect_leaf(shard_id, record, pending)?;
                     }
                 }
@@ -236,6 +244,9 @@ impl Ledger {
             for index in 0..shard.tail.len() {
                 let commit = &self.state.shards[&shard_id].tail[index];
                 let records = self.load_intact_records(&shard_id, commit, damaged)?;
+                for record in &records {
+                    self.state.shards[&shard_id].chain_index.add_link(&record.header, record.location());
+                }
                 let updates = Vec::from_iter(
                     records.iter().map(|record| create_update(record, record.header.compute_hash())),
                 );

@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::{KeyRange, Root};
 use jesper_types::{RecordHeader, ShardId};
 
-use super::{Ledger, RecordLocation};
+use super::chain_index::ChainIndex;
+use super::{Ledger, RecordLocation, StoredRecord};
 use crate::StoreError;
 use crate::log::subtract_extents;
 
@@ -66,6 +67,24 @@ impl RemovedVersions {
     pub fn is_last_link(&self, link: &RecordHeader) -> bool {
         self.0.first().is_none_or(|oldest| !link.is_amendment && link.version <= oldest.start)
     }
+
+    /// Returns where the search for these versions continues after `link`. `index` must describe that link's chain.
+    pub fn find_next_location(
+        &self,
+        index: Option<&ChainIndex>,
+        link: &StoredRecord,
+    ) -> Option<RecordLocation> {
+        if self.is_last_link(&link.header) {
+            return None;
+        }
+        let version = link.header.version;
+        let next_range =
+            self.0.iter().rfind(|range| range.start < version + u64::from(link.header.is_amendment))?;
+        match index.filter(|_| next_range.end < version) {
+            Some(index) => index.find_next_location(link, |indexed| indexed.version >= next_range.end - 1),
+            None => link.previous,
+        }
+    }
 }
 
 impl ReleaseWork {
@@ -119,7 +138,7 @@ impl Ledger {
             self.background.needs_checkpoint |= matches!(release.work, ReleaseWork::Values { .. });
             let chains = self.split_off_chains(&mut release.work);
             let (shard_id, sequence) = (release.shard_id, release.sequence);
-            let is_finished = match self.advance_release(&mut release.work) {
+            let is_finished = match self.advance_release(&shard_id, &mut release.work) {
                 // The link's repair releases the rest.
                 Err(StoreError::Damaged(_)) => Ok(true),
                 result => result,
@@ -151,6 +170,12 @@ impl Ledger {
             .any(|&(shard_id, sequence)| shard_id == release.shard_id && sequence < release.sequence)
     }
 
+    /// Returns the shard's index if it has `link`. The shard may have been replaced since the work was queued.
+    fn find_chain_index(&self, shard_id: &ShardId, link: &StoredRecord) -> Option<&ChainIndex> {
+        let shard = (link.header.count_skip_levels() > 0).then(|| self.get_shard(shard_id))??;
+        Some(&shard.chain_index).filter(|index| index.contains_link(link))
+    }
+
     /// Removes the first leaves from a tree that is being released, and returns their chains.
     fn split_off_chains(&mut self, work: &mut ReleaseWork) -> Option<ReleaseWork> {
         let ReleaseWork::Tree { root } = work else { return None };
@@ -163,7 +188,7 @@ impl Ledger {
     }
 
     /// Handles one link. Returns whether `work` is finished; after an error it is unchanged.
-    fn advance_release(&mut self, work: &mut ReleaseWork) -> Result<bool, StoreError> {
+    fn advance_release(&mut self, shard_id: &ShardId, work: &mut ReleaseWork) -> Result<bool, StoreError> {
         match work {
             ReleaseWork::Removal(location) => {
                 let removal = self.load_record(*location)?;
@@ -186,9 +211,10 @@ impl Ledger {
                     Some(extent) => self.log.free_extent(extent),
                     None => {}
                 }
-                *next = link.previous.unwrap_or(*next);
+                let following = versions.find_next_location(self.find_chain_index(shard_id, &link), &link);
+                *next = following.unwrap_or(*next);
                 // The release of an earlier purge erases all values before it.
-                Ok(link.previous.is_none() || link.header.is_purge() || versions.is_last_link(&link.header))
+                Ok(following.is_none() || link.header.is_purge())
             }
             ReleaseWork::Chains(locations) => {
                 let Some(&location) = locations.last() else { return Ok(true) };

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::Root;
 use jesper_types::{CertifiedHead, CommitBody, Descriptor, Head, Mutation, Signature, Signed};
 
+use super::chain_index::ChainIndex;
 use super::head_log::HeadLog;
 use crate::log::Extent;
 
@@ -21,6 +22,8 @@ pub struct ShardState {
     pub(super) tail_bytes: u64,
     pub(super) head_log: HeadLog,
     pub(super) term_heads: Vec<Signed<Head>>,
+    #[borsh(skip)]
+    pub(super) chain_index: ChainIndex,
 }
 
 /// A commit that may still be truncated.
@@ -97,6 +100,7 @@ impl ShardState {
             tail_bytes: 0,
             head_log: HeadLog::default(),
             term_heads: Vec::new(),
+            chain_index: ChainIndex::default(),
         }
     }
 
@@ -125,6 +129,9 @@ impl ShardState {
         let next_sequence = next_sequence.clamp(self.get_tail_start(), self.next_sequence());
         let removed = self.tail.split_off((next_sequence - self.get_tail_start()) as usize);
         self.tail_bytes -= removed.iter().map(|commit| commit.byte_count).sum::<u64>();
+        if let Some(first) = removed.iter().find(|commit| !commit.records.is_empty()) {
+            self.chain_index.truncate_chains(first.records.start);
+        }
         self.head_log.truncate(next_sequence);
         self.term_heads.retain(|head| head.counter.sequence < next_sequence);
         let settled_head = self.settled.as_ref().map(|settled| &settled.head);

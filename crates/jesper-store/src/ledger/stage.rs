@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::record::create_leaf;
 use super::release::RemovedVersions;
-use super::{AppliedBatch, ExpiryWalks, Ledger, RecordLocation};
+use super::{AppliedBatch, ExpiryWalks, Ledger, RecordLocation, ShardState};
 use crate::{CommitError, ReadError, StoreError};
 
 /// The greatest height of one namespace's keys. The other levels are left for the branches between namespaces.
@@ -24,6 +24,25 @@ pub struct StagedCommit {
     pub(super) root: Root,
     pub(super) batch: AppliedBatch,
     pub(super) predecessors: PerMutation<Predecessor>,
+    /// [`SkipRule::Continue`] would derive other headers.
+    pub(super) starts_skip_hashes: bool,
+}
+
+/// Selects the chains whose new links get skip hashes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SkipRule {
+    Start,
+    /// Only those that already have them, as in a stored commit of an earlier release.
+    Continue,
+}
+
+/// What determines a commit's records and head, besides its body and its shard's state.
+#[derive(Clone, Copy)]
+pub(super) struct CommitOrigin {
+    pub term: Term,
+    pub signer: Member,
+    pub timestamp: Timestamp,
+    pub skip_rule: SkipRule,
 }
 
 /// One item per mutation. Most commits are small enough to need no allocation.
@@ -39,6 +58,7 @@ pub(super) enum Predecessor {
 struct DerivedRecords {
     headers: Vec<RecordHeader>,
     predecessors: PerMutation<Predecessor>,
+    starts_skip_hashes: bool,
 }
 
 impl Ledger {
@@ -64,12 +84,27 @@ impl Ledger {
         body: &CommitBody,
         walks: &mut ExpiryWalks,
     ) -> Result<StagedCommit, CommitError> {
+        self.stage_body(
+            shard_id,
+            CommitOrigin { term, signer, timestamp, skip_rule: SkipRule::Start },
+            body,
+            walks,
+        )
+    }
+
+    pub(super) fn stage_body(
+        &mut self,
+        shard_id: &ShardId,
+        origin @ CommitOrigin { term, signer, timestamp, .. }: CommitOrigin,
+        body: &CommitBody,
+        walks: &mut ExpiryWalks,
+    ) -> Result<StagedCommit, CommitError> {
         walks.budget_bytes = self.get_walk_budget();
         self.work_meter.add_mutations(body.mutations().len());
         let shard = &self.state.shards[shard_id];
         let counter = Counter { term, sequence: shard.next_sequence() };
-        let DerivedRecords { headers, predecessors } =
-            self.derive_records(shard_id, body.mutations(), counter, timestamp, walks)?;
+        let DerivedRecords { headers, predecessors, starts_skip_hashes } =
+            self.derive_records(shard_id, body.mutations(), counter, origin, walks)?;
         let digests = RecordHeader::compute_hashes(headers.iter());
 
         // The locations are set when the records are appended.
@@ -102,7 +137,13 @@ impl Ledger {
             batch_root: body.compute_control_root().unwrap_or_else(|| log.get_root()),
             log_root: self.state.shards[shard_id].head_log.compute_root(),
         };
-        Ok(StagedCommit { head, root, batch: AppliedBatch { headers, log }, predecessors })
+        Ok(StagedCommit {
+            head,
+            root,
+            batch: AppliedBatch { headers, log },
+            predecessors,
+            starts_skip_hashes,
+        })
     }
 
     /// Abandons a staged commit instead of appending it.
@@ -149,13 +190,14 @@ impl Ledger {
         shard_id: &ShardId,
         mutations: &[Mutation],
         commit: Counter,
-        timestamp: Timestamp,
+        CommitOrigin { timestamp, skip_rule, .. }: CommitOrigin,
         walks: &mut ExpiryWalks,
     ) -> Result<DerivedRecords, CommitError> {
         let shard = &self.state.shards[shard_id];
         let mut derived = DerivedRecords {
             headers: Vec::with_capacity(mutations.len()),
             predecessors: PerMutation::with_capacity(mutations.len()),
+            starts_skip_hashes: false,
         };
         let keys: PerMutation<_> = mutations.iter().map(|mutation| mutation.key.as_bytes()).collect();
         let leaves = self.forest.get_many(shard.get_last_root(), &keys);
@@ -180,13 +222,18 @@ impl Ledger {
             };
             let counter = RecordCounter { commit, index: index as u32 };
             let timestamp = mutation.select_timestamp(previous_timestamp, timestamp);
-            let header = mutation
+            let mut header = mutation
                 .derive_header_with_hash(value_hashes[index], current, counter, timestamp)
                 .map_err(|error| reject_mutation(index, error))?;
+            let starts_skip_hashes = !header.skip_hashes.is_empty()
+                && current.is_some_and(|(current, _)| current.skip_hashes.is_empty());
+            if starts_skip_hashes && skip_rule == SkipRule::Continue {
+                header.skip_hashes.clear();
+            }
             if let (Operation::Expire { byte_count, .. }, Some((current, _))) = (&mutation.operation, current)
             {
                 let expired = RemovedVersions::from_difference(current, &header);
-                let sum = match self.sum_value_sizes(&derived, predecessor, &expired, walks) {
+                let sum = match self.sum_value_sizes(shard, &derived, predecessor, &expired, walks) {
                     // An index may lack these links anyway, and the replicas check `byte_count`.
                     Err(ReadError::Store(StoreError::Io(_))) if !shard.keeps_values => None,
                     result => result?,
@@ -195,6 +242,7 @@ impl Ledger {
                     return Err(reject_mutation(index, MutationError::InvalidExpiry));
                 }
             }
+            derived.starts_skip_hashes |= starts_skip_hashes;
             derived.headers.push(header);
             derived.predecessors.push(predecessor);
         }
@@ -204,6 +252,7 @@ impl Ledger {
     /// Returns the total size of `versions`, or `None` if an index-only shard lacks some of their links.
     fn sum_value_sizes(
         &self,
+        shard: &ShardState,
         derived: &DerivedRecords,
         mut predecessor: Predecessor,
         versions: &RemovedVersions,
@@ -223,7 +272,7 @@ impl Ledger {
                 Predecessor::Stored(None) => return Ok(None),
                 Predecessor::Stored(Some(location)) => {
                     return Ok(self
-                        .sum_stored_value_sizes(location, versions, walks)?
+                        .sum_stored_value_sizes(&shard.chain_index, location, versions, walks)?
                         .map(|sum| sum + byte_count));
                 }
             }

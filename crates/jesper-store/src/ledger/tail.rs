@@ -9,7 +9,7 @@ use super::event::Event;
 use super::record::{MAX_ADJACENT_VALUE_BYTES, append_record, append_value};
 use super::release::{Release, ReleaseWork};
 use super::shard::{StoredBody, TailCommit};
-use super::stage::{PerMutation, Predecessor, run_all_steps};
+use super::stage::{CommitOrigin, PerMutation, Predecessor, SkipRule, run_all_steps};
 use super::{ExpiryWalks, Ledger, StagedCommit, StoredRecord};
 use crate::CommitError;
 
@@ -26,7 +26,7 @@ pub struct AppliedBatch {
 impl Ledger {
     /// Appends `commit`, which has the head and the body of `staged`.
     pub fn append_staged(&mut self, staged: StagedCommit, commit: &Commit) -> AppliedBatch {
-        let StagedCommit { head, root, batch, predecessors } = staged;
+        let StagedCommit { head, root, batch, predecessors, .. } = staged;
         assert_eq!(head, *commit.head, "the commit has the staged head");
         let shard = &self.state.shards[&head.shard];
         assert_eq!(head.counter.sequence, shard.next_sequence(), "the shard is unchanged");
@@ -53,6 +53,7 @@ impl Ledger {
                 value_location.unwrap_or_else(|| append_value(&mut self.log, mutations[index].value()));
             let location = append_record(&mut self.log, header, previous, value_location);
             self.forest.set_location(root, header.key.as_bytes(), location);
+            shard.chain_index.add_link(header, location);
             locations.push(location);
             if matches!(mutations[index].operation, Operation::Purge | Operation::Expire { .. }) {
                 removal_locations.push(location);
@@ -93,14 +94,16 @@ impl Ledger {
         walks: &mut ExpiryWalks,
     ) -> Result<(), CommitError> {
         let head = &commit.head;
-        let staged = self.stage_commit_stepwise(
-            &head.shard,
-            head.counter.term,
-            head.signer,
-            head.timestamp,
-            &commit.body,
-            walks,
-        )?;
+        let mut stage = |ledger: &mut Self, skip_rule| {
+            let Head { shard, counter, signer, timestamp, .. } = **head;
+            let origin = CommitOrigin { term: counter.term, signer, timestamp, skip_rule };
+            ledger.stage_body(&shard, origin, &commit.body, walks)
+        };
+        let mut staged = stage(self, SkipRule::Start)?;
+        if staged.head != **head && staged.starts_skip_hashes {
+            self.discard_staged(staged);
+            staged = stage(self, SkipRule::Continue)?;
+        }
         if staged.head != **head {
             let field = find_differing_field(&staged.head, head);
             self.discard_staged(staged);

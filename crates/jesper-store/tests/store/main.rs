@@ -8,6 +8,7 @@ mod deferred_reads;
 mod disks;
 mod harness;
 mod header_cache;
+mod long_chains;
 mod node_store;
 mod parity;
 mod quarantine;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
-use jesper_client::{Address, GetOptions, Object, ProofClaim};
+use jesper_client::{Address, GetOptions, Object};
 
 use crate::context::{Context, block_on_io};
 use crate::output::{convert_stdout_error, print_json};
@@ -85,11 +85,7 @@ async fn open_object(arguments: &Arguments, context: &Context) -> Result<Object>
         GetOptions { version: arguments.version, allow_stale: arguments.allow_stale, record_key: None };
     let page = client.get_page(owner, key, &options).await?;
     if let Some(path) = &arguments.proof {
-        write_proof_file(
-            path,
-            client.records(),
-            ProofClaim::Record(Box::new(client.records().export_page(&page))),
-        )?;
+        write_proof_file(path, client.records(), client.records().export_record(&page))?;
     }
     let result = client.resolve_page(key, page, options).await;
     match arguments.version {

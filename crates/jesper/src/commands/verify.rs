@@ -77,14 +77,15 @@ fn verify_file(
     let verifier = ProofVerifier::for_file(membership, &file)?;
     let (membership, value_path) = (verifier.membership(), arguments.value.as_deref());
     let follows_possible_loss = verifier.follows_possible_loss(&file.claim)?;
-    let (mut value, mut text) = match file.claim {
-        ProofClaim::Record(proof) => {
-            let page = verifier.verify_record(*proof)?;
-            if let Some(path) = value_path {
-                check_value(page.owner(), select_record(&page), path, context)?;
-            }
-            describe_record(&page, membership)
+    let check_record = |page: &ProvedPage| {
+        if let Some(path) = value_path {
+            check_value(page.owner(), select_record(page), path, context)?;
         }
+        anyhow::Ok(describe_record(page, membership))
+    };
+    let (mut value, mut text) = match file.claim {
+        ProofClaim::Record(proof) => check_record(&*verifier.verify_record(*proof)?)?,
+        ProofClaim::Version(proof) => check_record(&*verifier.verify_version(*proof)?)?,
         ProofClaim::StorageReceipt(proof) => {
             let write = verifier.verify_receipt(*proof)?;
             if let Some(path) = value_path {

@@ -1,9 +1,9 @@
 //! Long version chains on real node processes.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_client::{Client, Consistency};
+use jesper_client::{Client, Consistency, PageProof, ProofClaim, ProofVerifier, Violation};
 use jesper_types::wire::{Content, ReadRequest, Request};
-use jesper_types::{Key, Operation, Query, VersionRange};
+use jesper_types::{HistoryRange, Key, LinkId, Operation, Query, VersionRange};
 
 use crate::harness::TestPool;
 
@@ -24,7 +24,11 @@ async fn walks_of_a_long_version_chain_block_no_other_lab() {
     let unknown_start = Request::Read(ReadRequest {
         shard: shard.id,
         query: Query::point(key.as_bytes()),
-        content: Content::History { start: Some([0; 32]), min_version: 0, with_value: false },
+        content: Content::History {
+            start: Some(LinkId { hash: [0; 32], chain_bytes: 0 }),
+            range: HistoryRange::from_min_version(1),
+            with_value: false,
+        },
         min_counter: Default::default(),
         waits_for_pending: false,
         watermark_sequence: None,
@@ -47,4 +51,18 @@ async fn walks_of_a_long_version_chain_block_no_other_lab() {
     let history = owner.get_history(owner.lab(), &key, 1, Consistency::Fresh).await.unwrap();
     assert_eq!(history.records.len(), VERSION_COUNT + 1);
     assert!(history.records[0].header.is_removed(1));
+
+    let range = HistoryRange::from_version(5);
+    let page = owner.get_versions(owner.lab(), &key, range, Default::default()).await.unwrap();
+    assert!(page.records.len() < 400);
+    assert_eq!(page.find_version(5).unwrap().header, history.find_version(5).unwrap().header);
+    let ProofClaim::Version(proof) = owner.export_record(&page) else { panic!("the page skips no link") };
+    let verifier = ProofVerifier::new((*owner.get_membership()).clone());
+    assert_eq!(verifier.verify_version(*proof.clone()).unwrap().max_version, 5);
+    assert_eq!(verifier.verify_record(*proof.clone()).err(), Some(Violation::BrokenHistory));
+    let passed_version = PageProof { min_version: Some(30_000), ..*proof.clone() };
+    assert_eq!(verifier.verify_version(passed_version).err(), Some(Violation::BrokenHistory));
+    let mut unnamed_link = *proof;
+    unnamed_link.records[1].header = history.records[20_000].header.clone();
+    assert_eq!(verifier.verify_version(unnamed_link).err(), Some(Violation::BrokenHistory));
 }

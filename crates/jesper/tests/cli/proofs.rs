@@ -230,8 +230,8 @@ fn files_have_their_format_version_and_a_later_version_is_refused() {
     let watermark_path = paths.find(|path| path.extension() == Some("head".as_ref())).unwrap();
     pool.add_user("alice", "");
     for (path, magic, version, command, exit_code) in [
-        (pool.get_path("proof"), "jesper-proof", 4, "verify proof", 6),
-        (pool.get_path("export"), "jesper-snapshot", 4, "verify export", 6),
+        (pool.get_path("proof"), "jesper-proof", 5, "verify proof", 6),
+        (pool.get_path("export"), "jesper-snapshot", 5, "verify export", 6),
         (watermark_path, "jesper-watermark", 2, "get lab-00:raw/a", 1),
         (
             pool.get_lab_directory(0).join("pool.updates"),

@@ -32,7 +32,7 @@ impl PageRequest<'_> {
     pub(super) fn get_layout(&self) -> Layout {
         match self.content {
             Content::Headers | Content::Values => Layout::Entries,
-            Content::History { start, min_version, .. } => Layout::Chain { start, min_version },
+            Content::History { start, range, .. } => Layout::Chain { start, range },
         }
     }
 
@@ -88,10 +88,10 @@ impl PageRequest<'_> {
                 Some(index) => page.truncate_at(index),
                 None => {}
             },
-            Content::History { start, min_version, with_value: true } if page.get_next_link().is_none() => {
-                let is_removed = start.is_none()
-                    && page.get_latest().is_some_and(|latest| latest.header.is_removed(min_version));
-                if !is_removed && page.find_version(min_version).is_some_and(lacks_value) {
+            Content::History { range, with_value: true, .. } if !page.lacks_links() => {
+                let is_removed =
+                    page.get_latest().is_some_and(|latest| latest.header.is_removed(range.min_version));
+                if !is_removed && page.find_version(range.min_version).is_some_and(lacks_value) {
                     return Err(NodeOutcome::MissingValue);
                 }
             }

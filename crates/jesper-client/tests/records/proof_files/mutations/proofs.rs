@@ -71,7 +71,7 @@ impl Corpus {
                 let header = &verifier.verify_receipt(*proof)?.header;
                 assert!(self.list_versions(header.key.as_bytes(), u64::MAX).contains(&header));
             }
-            ProofClaim::Evidence(_) | ProofClaim::Extension { .. } => unreachable!(),
+            ProofClaim::Version(_) | ProofClaim::Evidence(_) | ProofClaim::Extension { .. } => unreachable!(),
         }
         Ok(())
     }
