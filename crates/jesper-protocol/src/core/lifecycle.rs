@@ -243,7 +243,7 @@ impl Core {
     ) {
         let context = &mut self.context;
         let id = succession.parent();
-        let (writer_term, is_recovering) = (parent.get_writer_term(), parent.is_recovering());
+        let writer_term = parent.get_writer_term();
         if writer_term.is_some() {
             context.counters.certified_seals += 1;
             let mut nodes = parent.list_peers(context);
@@ -261,13 +261,12 @@ impl Core {
         }
         parent.compare_head(context, &mut self.gossip, succession.certificate.head());
         parent.detect_lost_receipted_head(context, &succession.certificate.certified);
-        let has_rollback_proof = parent.take_rollback_proof();
         parent.settle_seal(context, succession);
         parent.erase_values_at_seal(context, succession);
         parent.pass_on_ancestor_state(context, succession);
         let moved = Refusal::Moved(vec![succession.clone()]);
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);
-        let rejoin = std::mem::take(&mut parent.rejoin);
+        let recovery = std::mem::take(&mut parent.recovery);
         parent.close(context, &moved);
         self.ages.replace_shard(&mut context.ledger, &id, successors);
         context.ledger.derive_successors(&id, &succession.seal.successors);
@@ -282,11 +281,7 @@ impl Core {
         for shard in successors {
             let mut local = LocalShard::open(context, &self.gossip, shard.clone());
             local.delegation = delegation.filter(|_| shard.descriptor.slot.id == slot_id);
-            local.rejoin.inherit_checks(context, &shard.id, &rejoin);
-            local.inherit_rollback_proof(has_rollback_proof);
-            if !is_recovering {
-                local.skip_recovery();
-            }
+            local.recovery.inherit_checks(&mut context.ledger, shard, &recovery);
             // Only the process that signed the seal continues its term.
             let term = succession.certificate.head().counter.term;
             if writer_term.is_some_and(|own| own == term || !is_enforced(Rule::SignerContinuesTerm)) {

@@ -161,7 +161,7 @@ impl Core {
         let local = self.shards.get_mut(&id).expect("the shard was just found or opened");
         local.handle_message(&mut self.context, &mut self.gossip, from, message);
         self.dirty.insert(id);
-        if local.take_rollback_proof() {
+        if local.recovery.take_rollback_proof() {
             self.take_new_incarnation(0);
         }
     }
@@ -200,7 +200,7 @@ impl Core {
         );
         for local in self.shards.values_mut() {
             // Every pending proof concerns the previous incarnation.
-            local.take_rollback_proof();
+            local.recovery.take_rollback_proof();
             local.resign(context);
         }
         self.gossip = Gossip::new(context);

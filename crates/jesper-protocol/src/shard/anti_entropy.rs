@@ -1,10 +1,7 @@
 //! Members exchange reports until they agree. That exposes forks and gaps, ends recovery after a
 //! restart, and certifies the last head when the writer is permanently removed. A converged shard sends nothing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_types::*;
 
@@ -19,19 +16,13 @@ use crate::{
 const ROTATION_INTERVAL: u64 = 1500 * MILLISECOND;
 /// A healthy member sends one message in this many periods. It is coprime with the number of peers.
 const HEALTHY_PERIOD_COUNT: u64 = 3;
-const RECOVERY_PROBE_INTERVAL: u64 = 400 * MILLISECOND;
-const RECOVERY_REPORT_COUNT: usize = 3;
 /// A learner keeps its copy for this long after the last request to follow the shard.
-const LEARNER_LEASE: u64 = 10 * SECOND;
+pub(super) const LEARNER_LEASE: u64 = 10 * SECOND;
 
 pub(super) struct AntiEntropy {
     /// The latest report of each member, and on the writer of each learner.
     pub reports: BTreeMap<NodeId, (Arc<Report>, Timestamp)>,
-    /// While recovering: the certified counter in each member's first report.
-    recovery: Option<BTreeMap<NodeId, Option<Counter>>>,
-    /// A valid receipt of this member names a head whose commit it no longer has.
-    pub has_lost_receipted_head: bool,
-    sent_at: Timestamp,
+    pub sent_at: Timestamp,
     probed_all_at: Timestamp,
     pub offered_at: Timestamp,
     pub donor_search_started_at: Option<Timestamp>,
@@ -48,8 +39,6 @@ impl AntiEntropy {
     pub fn new(now: Timestamp) -> Self {
         Self {
             reports: BTreeMap::new(),
-            recovery: Some(BTreeMap::new()),
-            has_lost_receipted_head: false,
             sent_at: 0,
             probed_all_at: 0,
             offered_at: 0,
@@ -75,22 +64,7 @@ impl Report {
 
 impl LocalShard {
     pub fn is_recovering(&self) -> bool {
-        self.anti_entropy.recovery.is_some()
-    }
-
-    /// Marks a successor of a shard that had already recovered.
-    pub fn skip_recovery(&mut self) {
-        self.anti_entropy.recovery = None;
-    }
-
-    /// Returns whether a report proved that this node's disk is older than its own receipts.
-    pub fn take_rollback_proof(&mut self) -> bool {
-        std::mem::take(&mut self.anti_entropy.has_lost_receipted_head)
-    }
-
-    /// Keeps the parent's proof of a rollback, which the reports of this shard cannot repeat: a base has no receipts.
-    pub fn inherit_rollback_proof(&mut self, has_proof: bool) {
-        self.anti_entropy.has_lost_receipted_head |= has_proof;
+        self.recovery.is_catching_up()
     }
 
     /// Returns whether this copy is surplus: the node is no member and all five replicas hold the shard.
@@ -166,11 +140,9 @@ impl LocalShard {
             .as_ref()
             .filter(|certified| !self.shows_only_known_gap(context, certified, acceptable))
             .and_then(|certified| self.handle_reported_certificate(context, certified));
-        if self.is_member_node(&from)
-            && let Some(recovery) = &mut self.anti_entropy.recovery
-            && context.peers.compared_nodes.contains(&from)
+        if self.is_member_node(&from) && self.is_recovering() && context.peers.compared_nodes.contains(&from)
         {
-            recovery.entry(from).or_insert(certified_counter);
+            self.recovery.add_report(from, certified_counter);
         }
         if self.is_following(context) {
             acceptable.max(certified_counter).inspect(|counter| self.note_gap(context, *counter));
@@ -179,51 +151,6 @@ impl LocalShard {
             self.handle_receipt(from, counter, receipt, None);
             self.certify_without_writer(context);
         }
-    }
-
-    pub(super) fn finish_recovery(&mut self, context: &mut Context) {
-        let Some(recovery) = &self.anti_entropy.recovery else { return };
-        let last_counter = self.get_last_counter(context);
-        // A node of the owner joins quorums with what it has; a forked log cannot catch up before the next term.
-        let is_exempt = self.is_owner(context) || self.find_stopping_fork(context).is_some();
-        // If every copy of a certified head may be lost, a forced seal adopts the latest remaining one.
-        let is_caught_up = is_exempt
-            || recovery.values().all(|counter| *counter <= last_counter)
-            || self.may_have_lost_values(context);
-        // A former learner never catches up. It needs reports only to find its copy surplus.
-        let is_needed = self.is_owner(context) || self.is_following(context);
-        let probe_interval = if is_needed { RECOVERY_PROBE_INTERVAL } else { LEARNER_LEASE / 2 };
-        if is_caught_up && self.has_compared_logs(context) {
-            self.anti_entropy.recovery = None;
-            self.receipt_last_head(context);
-        } else if !self.catch_up.is_fetching()
-            && context.has_elapsed(self.anti_entropy.sent_at, probe_interval)
-        {
-            self.probe_members(context);
-        }
-    }
-
-    /// Returns the certified counter at which recovery would end, if only a lack of space keeps this replica from it.
-    pub(super) fn find_blocked_recovery_target(&self, context: &Context) -> Option<Counter> {
-        let target = (*self.anti_entropy.recovery.as_ref()?.values().max()?)?;
-        (self.get_replica_index(context).is_some()
-            && self.lacks_space(context)
-            && self.has_compared_logs(context))
-        .then_some(target)
-    }
-
-    /// Returns whether enough labs have reported during recovery, and none has shown an old disk.
-    fn has_compared_logs(&self, context: &Context) -> bool {
-        let Some(recovery) = &self.anti_entropy.recovery else { return true };
-        let lab_count = recovery
-            .keys()
-            .map(|node| node.lab)
-            .filter(|lab| *lab != context.me.node.lab)
-            .collect::<BTreeSet<_>>()
-            .len();
-        let remaining_count =
-            self.list_remaining_replicas(context).filter(|replica| replica.node != context.me.node).count();
-        lab_count >= remaining_count.min(RECOVERY_REPORT_COUNT) && !self.anti_entropy.has_lost_receipted_head
     }
 
     pub(super) fn tick_anti_entropy(&mut self, context: &mut Context) {
@@ -278,7 +205,7 @@ impl LocalShard {
             !context.is_down(node) && !has_converged
         });
         // A member that keeps receiving certificates is on the majority's branch, so it has little to learn.
-        let is_healthy = self.can_join_quorum(context)
+        let is_healthy = self.get_replica_status(context).can_receipt()
             && certified_counter.is_some()
             && (has_new_certificate && is_changing || certified_counter == last_counter);
         if is_healthy && !period.is_multiple_of(HEALTHY_PERIOD_COUNT) {
@@ -390,7 +317,7 @@ impl LocalShard {
             is_forked: self.find_stopping_fork(context).is_some(),
             is_disk_full: self.lacks_space(context),
             lacks_barrier_space: !context.ledger.has_barrier_space(),
-            is_catching_up: !self.can_join_quorum(context) && self.find_min_vote(context).is_none(),
+            is_catching_up: self.get_replica_status(context).get_min_vote().is_none(),
             is_writer: self.role.is_writer(),
             last_head: last_head.cloned(),
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
@@ -457,9 +384,9 @@ impl LocalShard {
         if Some(counter) > self.get_last_counter(context)
             && self.has_own_receipt(context, certified)
             && !may_have_dropped
-            && !self.rejoin.is_copy_erased
+            && !self.recovery.is_copy_erased()
         {
-            self.anti_entropy.has_lost_receipted_head = true;
+            self.recovery.record_rollback_proof();
         }
     }
 }

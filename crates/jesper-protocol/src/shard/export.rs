@@ -165,7 +165,9 @@ impl LocalShard {
         };
         let reply =
             if self.has_withheld_value(context, from.lab, &reply) { FetchReply::Refused } else { reply };
-        self.anti_entropy.has_lost_receipted_head |= self.has_unrepairable_tail(context);
+        if self.has_unrepairable_tail(context) {
+            self.recovery.record_rollback_proof();
+        }
         let may_be_in_transit = request.mode == FetchMode::Direct && self.role.is_writer() && reply.is_bulk();
         let reply = if may_be_in_transit { FetchReply::Barrier } else { reply };
         self.send_message(context, from, ShardMessage::Fetched { id: request.id, reply });

@@ -133,7 +133,10 @@ impl LocalShard {
     /// hold a later head: its size is unknown, and a replica that cannot fetch it would stay empty and sign no promise.
     /// For the same reason, the freed space stays reserved until the log is verified or the shard proves too large.
     pub(super) fn erase_obsolete_copy(&mut self, context: &mut Context) {
-        if !self.is_rejoining(context) || self.exceeds_reclaimed_space(context) {
+        if !self.recovery.is_log_unverified()
+            || self.get_replica_index(context).is_none()
+            || self.exceeds_reclaimed_space(context)
+        {
             context.ledger.release_reservation(&self.shard.id);
         }
         let space = &self.disk_space.import;
@@ -169,7 +172,7 @@ impl LocalShard {
             if let Some(settled) = self.get_state(context).settled().cloned() {
                 context.keep_head(&settled.head, HeadSource::Log);
             }
-            self.rejoin.mark_copy_erased(context, &self.shard.id);
+            self.recovery.mark_copy_erased(&mut context.ledger);
             self.reset_copy(context, Ledger::erase_shard);
         } else if !self.has_probed_within(context, ERASURE_DELAY) {
             self.probe_members(context);

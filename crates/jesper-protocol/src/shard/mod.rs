@@ -33,6 +33,7 @@ mod reads;
 mod receipt_confirmation;
 mod receipt_set;
 mod reconfiguration;
+mod recovery;
 mod rejoin;
 mod replica;
 mod replica_certificate;
@@ -62,8 +63,9 @@ use rand::Rng;
 
 use self::{
     anti_entropy::AntiEntropy, catch_up::CatchUp, export::Exports, leadership::Leadership,
-    promise_state::PromiseState, reads::WaitingReads, receipt_confirmation::ComparisonNonces, replica::Tail,
-    resumption::ResumeRequests, role::Role, unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
+    promise_state::PromiseState, reads::WaitingReads, receipt_confirmation::ComparisonNonces,
+    recovery::Recovery, replica::Tail, resumption::ResumeRequests, role::Role,
+    unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
 };
 pub(crate) use self::{
     donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, placement::is_permanently_removed,
@@ -79,7 +81,7 @@ pub(crate) struct LocalShard {
     /// Per lab, the moves in the lineage that delay the next one.
     move_counts: std::cell::OnceCell<std::collections::BTreeMap<LabId, usize>>,
     promise_state: PromiseState,
-    pub rejoin: rejoin::Rejoin,
+    pub recovery: Recovery,
     comparison_nonces: ComparisonNonces,
     tail: Tail,
     anti_entropy: AntiEntropy,
@@ -106,7 +108,7 @@ pub(crate) struct LocalShard {
 impl LocalShard {
     /// Opens the ledger's copy of `shard`, or creates an empty one.
     pub fn open(context: &mut Context, gossip: &Gossip, shard: Arc<Shard>) -> Self {
-        let rejoin = rejoin::Rejoin::load(context, &shard.id);
+        let recovery = Recovery::load(&mut context.ledger, &shard, &context.me.node);
         if context.ledger.get_shard(&shard.id).is_none() {
             context.ledger.create_shard(&shard.descriptor, shard.descriptor.owner != context.me.node.lab);
         }
@@ -115,7 +117,7 @@ impl LocalShard {
             opened_at: context.now,
             move_counts: Default::default(),
             promise_state: PromiseState::load(context, &shard),
-            rejoin,
+            recovery,
             comparison_nonces: ComparisonNonces { own: context.rng.random(), replicas: Default::default() },
             tail: Tail::default(),
             anti_entropy: AntiEntropy::new(context.now),
@@ -208,8 +210,7 @@ impl LocalShard {
 
     /// Runs whatever the input since the last flush has made possible.
     pub fn advance_protocols(&mut self, context: &mut Context) {
-        self.advance_rejoin(context);
-        self.finish_recovery(context);
+        self.advance_recovery(context);
         self.start_fetch(context);
         self.advance_handover(context);
         self.route_writes(context);
@@ -245,8 +246,7 @@ impl LocalShard {
     pub fn delete_metadata(context: &mut Context, id: &ShardId) {
         ancestor_state::delete_ancestor_states(context, id);
         context.ledger.delete_metadata(&promise_state::get_metadata_key(id));
-        context.ledger.delete_metadata(&rejoin::get_metadata_key(id));
-        context.ledger.delete_metadata(&rejoin::get_early_promise_key(id));
+        Recovery::delete_metadata(&mut context.ledger, id);
     }
 
     /// `awaits_sync` says that a receipt for this shard waits for the disk.
@@ -280,7 +280,7 @@ impl LocalShard {
             byte_count: summary.byte_count,
             is_catching_up: role != ShardRole::Standby
                 && (self.is_recovering()
-                    || self.is_rejoining(context)
+                    || role == ShardRole::Replica && !self.get_replica_status(context).can_receipt()
                     || self.catch_up.is_importing()
                     || !self.has_base(context)),
             is_forked: self.find_stopping_fork(context).is_some(),
@@ -361,12 +361,6 @@ impl LocalShard {
 
     fn is_member_node(&self, node: &NodeId) -> bool {
         node.lab == self.descriptor().owner || self.descriptor().has_replica_node(node)
-    }
-
-    fn can_join_quorum(&self, context: &Context) -> bool {
-        (!self.is_recovering() && !self.is_rejoining(context)
-            || !fault_injection::is_enforced(fault_injection::Rule::RecoverBeforeJoiningQuorums))
-            && (self.is_owner(context) || self.get_replica_index(context).is_some())
     }
 
     fn send_message(&self, context: &mut Context, to: NodeId, message: ShardMessage) {

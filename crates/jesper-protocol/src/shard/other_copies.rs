@@ -34,6 +34,8 @@ impl LocalShard {
     /// Returns whether this node's own copy is the fifth one, if the shard names it.
     pub fn is_complete_if_replica(&self, context: &Context) -> bool {
         self.get_replica_index(context).is_none()
-            || self.has_base(context) && self.is_base_durable(context) && self.can_join_quorum(context)
+            || self.has_base(context)
+                && self.is_base_durable(context)
+                && self.get_replica_status(context).can_receipt()
     }
 }

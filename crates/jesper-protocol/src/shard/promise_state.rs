@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{fault_injection::Rule, *};
 
-use super::LocalShard;
+use super::{LocalShard, recovery::ReplicaStatus};
 use crate::context::{Context, Statement};
 
 /// The most candidates that a member promises between two certified terms. An owner can invent any number.
@@ -70,9 +70,14 @@ impl LocalShard {
     }
 
     pub(super) fn handle_prepare(&mut self, context: &mut Context, candidate: Member, term: Term) {
-        let can_join = self.can_join_quorum(context);
-        let early_head = if can_join { None } else { self.prepare_early_promise(context, term) };
-        let can_promise = can_join || early_head.is_some();
+        let status = self.get_replica_status(context);
+        let (can_promise, early_head) = match status {
+            ReplicaStatus::Full { min_counter, .. } if status.can_promise(term) => {
+                let head = self.prepare_early_promise(context, term, min_counter);
+                (head.is_some(), head)
+            }
+            _ => (status.can_promise(term), None),
+        };
         if can_promise && self.admits_candidate(context, &candidate) && !self.is_stopped_term(context, term) {
             self.raise_promise(context, candidate, term);
         }

@@ -116,10 +116,8 @@ impl LocalShard {
     /// Returns the vote even if a fork stops the shard, because evidence never undoes a saved commit.
     pub fn get_saved_freshness(&self, context: &Context, range: &KeyRange) -> Result<Freshness, Refusal> {
         context.require_current_shard(self.shard.id)?;
-        let (min_counter, min_term) = match self.can_join_quorum(context) {
-            true => Default::default(),
-            false => self.find_min_vote(context).ok_or(Refusal::CatchingUp)?,
-        };
+        let (min_counter, min_term) =
+            self.get_replica_status(context).get_min_vote().ok_or(Refusal::CatchingUp)?;
         let last_head = self.get_quorum_head(context).filter(|head| !self.is_below_base(Some(head.counter)));
         let counter = match last_head.or(self.shard.base()) {
             Some(head) if head.is_sealed() && is_enforced(Rule::SealCoversKeys) => head.counter,

@@ -125,7 +125,7 @@ impl LocalShard {
 
     /// Returns the member index under which this node may now receipt the head, whose commit is durable.
     pub fn authorize_receipt(&self, context: &Context, counter: Counter, head_hash: &Hash) -> Option<u8> {
-        let is_allowed = self.can_join_quorum(context)
+        let is_allowed = self.get_replica_status(context).can_receipt()
             && (counter.term >= self.promise_state.term() || !is_enforced(Rule::HonorPromise))
             && context.ledger.get_head_hash(&self.shard.id, counter.sequence) == Some(*head_hash);
         let writer_index =
