@@ -140,6 +140,9 @@ impl Core {
             let successors: Vec<_> = succession.seal.successors.iter().filter_map(get_shard).collect();
             if let Some(parent) = self.shards.remove(&succession.parent()) {
                 self.replace_parent(parent, &succession, &successors);
+            } else {
+                // A dropped index leaves its promises.
+                LocalShard::delete_metadata(&mut self.context, &succession.parent());
             }
             self.assign_roles(&successors);
         }
@@ -164,10 +167,8 @@ impl Core {
         for (id, local) in
             self.shards.extract_if(.., |_, local| local.is_surplus(context)).collect::<Vec<_>>()
         {
-            local.close(context, &Refusal::UnknownShard);
-            context.ledger.drop_shard(&id);
+            local.drop_copy(context);
             self.ages.replace_shard(&mut context.ledger, &id, &[]);
-            LocalShard::delete_metadata(context, &id);
         }
         let previous =
             self.lifecycle.reviewed.replace((context.membership.clone(), context.peers.liveness.generation));

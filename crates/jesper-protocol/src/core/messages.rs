@@ -134,12 +134,14 @@ impl Core {
                 return self.answer_for_sealed_shard(from, &shard, &message);
             }
             let (descriptor, me) = (&shard.descriptor, self.context.me.node);
-            let is_invited = match message {
+            let is_invited = match &message {
                 ShardMessage::Learn => true,
+                // The writer only asks whether this node still holds values.
+                ShardMessage::Probe(report) if report.is_writer => false,
                 ShardMessage::Prepare { .. } | ShardMessage::Probe(_) => descriptor.owner == me.lab,
                 // A successor of the delegate needs the shard only once a client's write has opened it.
                 ShardMessage::Delegate(delegate)
-                    if LocalShard::list_successor_writers(&self.context, descriptor, delegate)
+                    if LocalShard::list_successor_writers(&self.context, descriptor, *delegate)
                         .any(|node| node == me) =>
                 {
                     false

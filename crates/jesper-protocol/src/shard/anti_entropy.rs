@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_types::*;
 
-use super::{LocalShard, ancestor_state::is_predecessor, placement::is_permanently_removed};
+use super::{
+    LocalShard, ancestor_state::is_predecessor, placement::is_permanently_removed,
+    surplus_index::list_index_holders,
+};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -53,6 +56,11 @@ impl AntiEntropy {
 }
 
 impl Report {
+    /// Returns whether this is the default report, with which a node answers for a shard that it does not hold.
+    pub(super) fn is_without_copy(&self) -> bool {
+        self.sent_at == 0
+    }
+
     pub(super) fn get_last_counter(&self) -> Option<Counter> {
         self.last_head.as_ref().map(|head| head.counter)
     }
@@ -67,15 +75,16 @@ impl LocalShard {
         self.recovery.is_catching_up()
     }
 
-    /// Returns whether this copy is surplus: the node is no member and all five replicas hold the shard.
+    /// Returns whether this copy is surplus: the node has no role in the shard, and all five replicas hold it.
     pub fn is_surplus(&self, context: &Context) -> bool {
-        !self.is_member_node(&context.me.node)
-            && context.has_elapsed(self.anti_entropy.learn_requested_at, LEARNER_LEASE)
-            && self.descriptor().replicas.iter().all(|replica| {
-                self.has_reported_base(replica)
-                    && !context.is_down(&replica.node)
-                    && !is_permanently_removed(context, replica)
-            })
+        self.is_surplus_index(context)
+            || !self.is_member_node(&context.me.node)
+                && context.has_elapsed(self.anti_entropy.learn_requested_at, LEARNER_LEASE)
+                && self.descriptor().replicas.iter().all(|replica| {
+                    self.has_reported_base(replica)
+                        && !context.is_down(&replica.node)
+                        && !is_permanently_removed(context, replica)
+                })
     }
 
     pub(super) fn send_report(&self, context: &mut Context, to: NodeId) {
@@ -284,8 +293,10 @@ impl LocalShard {
         self.descriptor().has_replica_node(&context.me.node)
             || self.role.is_candidate()
             || self.awaits_resumption(context)
-            || (self.anti_entropy.has_learn_request || self.is_owner(context))
-                && !context.has_elapsed(self.anti_entropy.learn_requested_at, LEARNER_LEASE / 4)
+            || !context.has_elapsed(self.anti_entropy.learn_requested_at, LEARNER_LEASE / 4)
+                && (self.anti_entropy.has_learn_request
+                    || self.is_owner(context)
+                        && list_index_holders(context, self.descriptor()).contains(&context.me.node))
     }
 
     /// A node that has been silent since its last probe gets pings instead, which all shards share.

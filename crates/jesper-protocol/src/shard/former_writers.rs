@@ -1,5 +1,6 @@
 //! A former writer's log still holds the values that it wrote, and it erases them only when it applies their removal.
-//! It follows the shard only on request, so the writer repeats that request until it has applied the latest removal.
+//! It follows the shard only on request, so the writer probes it until it has applied the latest removal, or has dropped
+//! its index and erased them all.
 //! In a successor it asks only the signer of the base, so the other writers erase all their values at the seal.
 //! Values that a node of the owner has only replayed need no request: the ledger erases them when they settle.
 
@@ -8,7 +9,7 @@ use std::collections::BTreeSet;
 use jesper_types::*;
 
 use super::LocalShard;
-use crate::{SECOND, context::Context, message::ShardMessage};
+use crate::{SECOND, context::Context};
 
 const REQUEST_INTERVAL: u64 = 5 * SECOND;
 
@@ -34,21 +35,27 @@ impl LatestRemoval {
 
 impl LocalShard {
     pub(super) fn tick_former_writers(&mut self, context: &mut Context) {
-        let Some(removal) = self.role.as_writer_mut().map(|writer| &mut writer.latest_removal) else {
-            return self.settle_tail_values(context);
-        };
+        let Some(writer) = self.role.as_writer_mut() else { return self.settle_tail_values(context) };
+        let (started_at, removal) = (writer.started_at, &mut writer.latest_removal);
         let counter = removal.counter;
         if counter.is_none() || !context.poll_interval(&mut removal.requested_at, REQUEST_INTERVAL) {
             return;
         }
         for node in self.list_former_writers(context) {
-            let report = self.anti_entropy.reports.get(&node);
-            if !context.is_down(&node)
-                && report.is_none_or(|(report, _)| report.get_certified_counter() < counter)
-            {
-                self.send_message(context, node, ShardMessage::Learn);
+            let is_erased = self.anti_entropy.reports.get(&node).is_some_and(|(report, received_at)| {
+                report.get_certified_counter() >= counter
+                    || report.is_without_copy() && *received_at >= started_at
+            });
+            if !context.is_down(&node) && !is_erased {
                 self.send_probe(context, node);
             }
+        }
+    }
+
+    /// Makes a former writer that still has its index catch up.
+    pub(super) fn handle_writer_probe(&mut self, context: &mut Context) {
+        if self.is_owner(context) && self.get_last_counter(context).is_some() {
+            self.handle_learn(context);
         }
     }
 

@@ -41,6 +41,7 @@ mod resumption;
 mod retries;
 mod role;
 mod seal_plans;
+mod surplus_index;
 mod term_opening;
 #[cfg(test)]
 pub(crate) mod test_values;
@@ -92,6 +93,7 @@ pub(crate) struct LocalShard {
     waiting_reads: WaitingReads,
     /// The evidence of this owner's forks that overlap the shard.
     forks: Vec<Evidence>,
+    index_use: surplus_index::IndexUse,
     leadership: Leadership,
     pub delegation: Option<delegation::Delegation>,
     write_load: write_load::WriteLoad,
@@ -127,6 +129,7 @@ impl LocalShard {
             exports: Exports::default(),
             waiting_reads: WaitingReads::default(),
             forks: Vec::new(),
+            index_use: surplus_index::IndexUse::new(context.now),
             leadership: Leadership::default(),
             delegation: None,
             write_load: Default::default(),
@@ -150,6 +153,14 @@ impl LocalShard {
         message: ShardMessage,
     ) {
         let is_from_owner = from.lab == self.descriptor().owner;
+        if is_from_owner
+            && matches!(
+                message,
+                ShardMessage::Learn | ShardMessage::Prepare { .. } | ShardMessage::RequestTakeover(_)
+            )
+        {
+            self.index_use.used_at = context.now;
+        }
         match message {
             ShardMessage::Append { commit, certificate } if is_from_owner => {
                 if let Some(notice) = certificate {
@@ -177,6 +188,9 @@ impl LocalShard {
                 self.handle_certificate_request(context, from, sequence)
             }
             ShardMessage::Probe(report) => {
+                if is_from_owner && report.is_writer {
+                    self.handle_writer_probe(context);
+                }
                 self.handle_report(context, gossip, from, report);
                 self.send_report(context, from);
             }
@@ -210,6 +224,9 @@ impl LocalShard {
 
     /// Runs whatever the input since the last flush has made possible.
     pub fn advance_protocols(&mut self, context: &mut Context) {
+        if !self.queue.is_empty() {
+            self.index_use.used_at = context.now;
+        }
         self.advance_recovery(context);
         self.start_fetch(context);
         self.advance_handover(context);
@@ -229,6 +246,7 @@ impl LocalShard {
         self.tick_candidate(context);
         self.tick_writer(context);
         self.tick_former_writers(context);
+        self.tick_index_use(context);
         self.tick_write_load(context);
         self.tick_delegation(context);
         self.tick_takeover(context);

@@ -231,7 +231,7 @@ pub fn purge_value_that_standby_replayed(
     purge_value(simulation)
 }
 
-fn put_purged_value(simulation: &mut Simulation) -> CheckResult {
+pub(super) fn put_purged_value(simulation: &mut Simulation) -> CheckResult {
     // The metadata stays live on a writer, which keeps these segments from an ordinary compaction.
     for _ in 0..12 {
         let operation = Operation::Put { value: PURGED_VALUE.to_vec().into(), metadata: vec![1; 4000] };
@@ -241,7 +241,7 @@ fn put_purged_value(simulation: &mut Simulation) -> CheckResult {
     Ok(())
 }
 
-fn purge_value(simulation: &mut Simulation) -> CheckResult {
+pub(super) fn purge_value(simulation: &mut Simulation) -> CheckResult {
     let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
     simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge))?;
     simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
