@@ -48,7 +48,7 @@ impl DamagedStore {
         shards: &mut BTreeMap<ShardId, LocalShard>,
     ) {
         log_erasure_error(context.ledger.continue_quarantine_erasure(ERASED_FILES_PER_TICK));
-        let interval = context.membership.limits().get_lease_period_us() / ROUNDS_PER_LEASE_PERIOD;
+        let interval = context.membership.get_lease_period_us() / ROUNDS_PER_LEASE_PERIOD;
         if context.poll_interval(&mut self.round_started_at, interval) {
             self.start_round(context, shards);
         }
@@ -123,7 +123,7 @@ impl DamagedStore {
     fn find_overdue_file(&self, context: &Context) -> Option<&str> {
         let (name, since) = self.unreadable_file.as_ref()?;
         let (limits, me) = (context.membership.limits(), context.me.node);
-        let timeout = limits.get_lease_period_us().max(limits.repair_grace_ms * MILLISECOND);
+        let timeout = context.membership.get_lease_period_us().max(limits.repair_grace_ms * MILLISECOND);
         let is_substitute = |node: &NodeId| *node != me && context.membership.is_active(node);
         let has_space = context.ledger.has_space(context.ledger.disk_bytes())
             || context.membership.list_lab_nodes(&me.lab).iter().any(is_substitute);

@@ -75,12 +75,11 @@ impl Context {
 
     /// Returns whether this process has had a whole period to learn the pool's state, and is not cut off from it.
     pub fn has_run_with_lease(&self) -> bool {
-        self.has_lease()
-            && self.has_elapsed(self.lease.started_at, self.membership.limits().get_lease_period_us())
+        self.has_lease() && self.has_elapsed(self.lease.started_at, self.membership.get_lease_period_us())
     }
 
     pub fn renew_lease(&mut self) {
-        let renewal_interval = self.membership.limits().get_lease_period_us() / RENEWAL_DIVISOR;
+        let renewal_interval = self.membership.get_lease_period_us() / RENEWAL_DIVISOR;
         let own_nodes = self.membership.list_directory_nodes(&self.me.node.lab);
         if own_nodes.contains(&self.me.node) {
             return self.request_pool_answers(renewal_interval);
@@ -125,7 +124,7 @@ impl Context {
                         self.lease.expires_at.max(self.compute_lease_end(&self.me.node.key));
                 }
                 if is_own_lab {
-                    let duration = duration.min(self.membership.limits().get_lease_period_us());
+                    let duration = duration.min(self.membership.get_lease_period_us());
                     self.lease.expires_at = self.lease.expires_at.max(sent_at + duration);
                     self.lease.own_lab_silent_since = None;
                 }
@@ -143,7 +142,7 @@ impl Context {
         let mut times = Vec::from_iter(self.list_all_directory_nodes().map(get_confirmation_time));
         times.sort_unstable_by_key(|time| std::cmp::Reverse(*time));
         let majority_time = times.get(times.len() / 2).filter(|time| **time > 0);
-        majority_time.map_or(0, |time| time + self.membership.limits().get_lease_period_us())
+        majority_time.map_or(0, |time| time + self.membership.get_lease_period_us())
     }
 
     /// Keeps fresh answers from a majority of the directory nodes, and from as many more as one lying lab has. It

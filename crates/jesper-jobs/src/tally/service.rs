@@ -371,8 +371,10 @@ impl TallyService {
     }
 }
 
+/// An amendment counts as a removal, because it too can lower a tier.
 fn count_removals(membership: &Membership) -> u64 {
     membership.list_all_labs().filter(|lab| lab.is_removed()).count() as u64
+        + u64::from(membership.settings().number)
 }
 
 fn load_cache<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Option<T> {

@@ -108,7 +108,7 @@ impl LocalShard {
     /// Returns the time until no retired replica has a lease, or `None` if that wait has not started.
     pub(super) fn get_remaining_lease_wait(&self, context: &Context) -> Option<u64> {
         let witnessed = self.witnessed_retirements.as_ref()?;
-        let end = witnessed.time + context.membership.limits().get_lease_wait_us();
+        let end = witnessed.time + context.membership.get_lease_wait_us();
         (witnessed.retired_count == self.count_retired_replicas(context))
             .then(|| end.saturating_sub(context.now))
     }
@@ -133,7 +133,7 @@ impl LocalShard {
         if 2 * witnesses.filter(|witness| self.covers_removals(context, witness)).count() >= nodes.len() {
             let retired_count = self.count_retired_replicas(context);
             self.witnessed_retirements = Some(WitnessedRetirements { retired_count, time: context.now });
-            let wait_seconds = context.membership.limits().get_lease_wait_us() / SECOND;
+            let wait_seconds = context.membership.get_lease_wait_us() / SECOND;
             tracing::warn!(shard = ?self.shard.id, wait_seconds, "a forced seal waits for the leases of retired replicas");
         }
     }

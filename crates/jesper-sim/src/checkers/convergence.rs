@@ -138,7 +138,7 @@ impl Simulation {
     /// Adds the time for which a forced seal waits after two retirements.
     fn get_convergence_timeout(&self) -> u64 {
         let retired_count = self.nodes.iter().filter(|node| self.membership.is_retired(&node.id)).count();
-        CONVERGENCE_TIMEOUT + if retired_count >= 2 { self.config.limits.get_lease_wait_us() } else { 0 }
+        CONVERGENCE_TIMEOUT + if retired_count >= 2 { self.membership.get_lease_wait_us() } else { 0 }
     }
 
     /// Does what an operator does for a shard that lost three replicas or its base, and of which no replica holds any head.

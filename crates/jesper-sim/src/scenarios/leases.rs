@@ -1,11 +1,11 @@
 //! Scenarios for the lease without which a replica stops voting.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
 use jesper_protocol::{PeerMessage, message::LeaseMessage};
 use jesper_store::MemoryDisk;
 use jesper_types::{
-    KeyRange, NodeState,
+    Amendment, Decision, KeyRange, MembershipUpdate, NodeState, SponsorCertificate,
     wire::{Request, Response},
 };
 
@@ -21,6 +21,7 @@ use crate::{
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     retire_running_replicas after use_twelve_labs,
     restart_retired_replicas_beside_owner after use_twelve_labs,
+    shorten_grace_before_retirement after use_long_grace,
     resume_paused_retired_replicas after use_twelve_labs,
     cut_off_shard_from_most_labs after use_twelve_labs,
     renew_leases_through_own_lab after use_large_labs,
@@ -29,6 +30,11 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
 fn use_twelve_labs(config: &mut Config) {
     config.node_counts.resize(12, 1);
     config.limits.repair_grace_ms = [1000, 40_000][config.seed as usize % 2];
+}
+
+fn use_long_grace(config: &mut Config) {
+    config.node_counts.resize(12, 1);
+    config.limits.repair_grace_ms = 60_000;
 }
 
 fn use_large_labs(config: &mut Config) {
@@ -57,6 +63,37 @@ pub fn restart_retired_replicas_beside_owner(simulation: &mut Simulation, roles:
     require_refused_votes(simulation, &retired)
 }
 
+/// As [`retire_running_replicas`], after an amendment that the four miss. The forced seal must still outwait their leases.
+pub fn shorten_grace_before_retirement(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let isolated = [&replicas[1..], &writers[2..]].concat();
+    partition_nodes(simulation, &isolated);
+    let mut amendment = Amendment { number: 1, ..simulation.membership.settings().clone() };
+    amendment.limits.repair_grace_ms = 1000;
+    let mut certificate = SponsorCertificate::new(Decision::Amend(amendment.into()));
+    for lab in &simulation.pool.labs {
+        certificate.add_signature(&simulation.membership.pool_id(), lab.id, &lab.root_key);
+    }
+    let update = MembershipUpdate::Certificate(certificate.into());
+    Arc::make_mut(&mut simulation.membership)
+        .apply_update(&update, &simulation.verifier)
+        .expect("the amendment is valid");
+    simulation.publish_membership(writers[0]);
+    simulation.run_for(20 * SECOND)?;
+    for index in 0..simulation.nodes.len() {
+        let number = simulation.get_core(index).map(|core| core.membership().settings().number);
+        ensure!(
+            number == Some(u32::from(!isolated.contains(&index))),
+            Convergence,
+            "node {index} is at amendment {number:?}"
+        );
+    }
+    retire_and_write(simulation, &replicas[1..])?;
+    require_refused_votes(simulation, &replicas[1..])
+}
+
 /// Four replicas are paused and retired. A request for a vote is the first thing that each handles afterwards.
 pub fn resume_paused_retired_replicas(
     simulation: &mut Simulation,
@@ -75,7 +112,7 @@ pub fn cut_off_shard_from_most_labs(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    let period = simulation.config.limits.get_lease_period_us();
+    let period = simulation.membership.get_lease_period_us();
     simulation.run_for(period)?;
     simulation.connect_only(&[&replicas[..], &writers[..1]].concat());
     simulation.run_for(period * 2 / 3)?;
@@ -99,7 +136,7 @@ pub fn renew_leases_through_own_lab(simulation: &mut Simulation, _: Roles) -> Ch
     let labs = Vec::from_iter(simulation.nodes.iter().map(|node| node.lab));
     let all_keys = Vec::from_iter(simulation.nodes.iter().map(|node| node.id.key));
     let (requesters, period) =
-        (Rc::new(RefCell::new(BTreeSet::new())), simulation.config.limits.get_lease_period_us());
+        (Rc::new(RefCell::new(BTreeSet::new())), simulation.membership.get_lease_period_us());
     let captured = requesters.clone();
     simulation.network.rewrite = Some(Box::new(move |packet| {
         if let (Endpoint::Node(from), Endpoint::Node(to), Payload::Peer(PeerMessage::Lease(message))) =

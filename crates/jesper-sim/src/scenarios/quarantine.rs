@@ -65,7 +65,7 @@ pub fn abandon_write_on_intact_disks(
         simulation.run_for(SECOND)?;
     }
     simulation.require_forced_seal()?;
-    simulation.run_for(simulation.config.limits.get_lease_period_us() * 5 / 4)?;
+    simulation.run_for(simulation.membership.get_lease_period_us() * 5 / 4)?;
     for &index in &replicas[..3] {
         let mut archive = [0; 3072];
         let file = simulation.nodes[index].disk.open_file("quarantine/1/records.tar");

@@ -1,11 +1,11 @@
-//! The certificates by which sponsors admit or remove a lab.
+//! The certificates by which sponsors admit or remove a lab, or amend the settings.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::NodeList;
+use super::{Amendment, NodeList};
 use crate::{
     Descriptor, KeyRange, LabId, Member, NodeId, PoolId, REPLICA_COUNT, ReplicaGroupId, SecretKey, Signable,
     Signature,
@@ -42,6 +42,7 @@ pub enum Decision {
         incarnations: [u64; REPLICA_COUNT],
         admission: Box<Admission>,
     },
+    Amend(Box<Amendment>),
 }
 
 /// A decision with its sponsors' root key signatures. It takes effect with `sponsor_count` of them.
@@ -63,7 +64,7 @@ impl Decision {
         match self {
             Self::AdmitInSite { site, .. } => Some(site),
             Self::AdmitWithIncarnations { site, .. } => site.as_deref(),
-            Self::Admit(_) | Self::Remove(_) => None,
+            Self::Admit(_) | Self::Remove(_) | Self::Amend(_) => None,
         }
     }
 
@@ -71,21 +72,10 @@ impl Decision {
     pub fn get_incarnations(&self) -> [u64; REPLICA_COUNT] {
         match self {
             Self::AdmitWithIncarnations { incarnations, .. } => *incarnations,
-            Self::Admit(_) | Self::AdmitInSite { .. } | Self::Remove(_) => [0; REPLICA_COUNT],
+            Self::Admit(_) | Self::AdmitInSite { .. } | Self::Remove(_) | Self::Amend(_) => {
+                [0; REPLICA_COUNT]
+            }
         }
-    }
-
-    /// Returns whether both decisions give an admitted lab the same first replicas. One incarnation may differ, or a
-    /// node could block every admission by announcing new ones.
-    pub fn has_same_first_replicas(&self, other: &Self) -> bool {
-        let get_nodes = |decision: &Self| match decision {
-            Self::Admit(admission)
-            | Self::AdmitInSite { admission, .. }
-            | Self::AdmitWithIncarnations { admission, .. } => Some(admission.first_replicas),
-            Self::Remove(_) => None,
-        };
-        let pairs = self.get_incarnations().into_iter().zip(other.get_incarnations());
-        get_nodes(self) == get_nodes(other) && pairs.filter(|(left, right)| left != right).count() <= 1
     }
 }
 

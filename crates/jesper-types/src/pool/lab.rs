@@ -27,6 +27,8 @@ pub struct Lab {
     pub name: String,
     pub site: Option<String>,
     pub weight_cap: u64,
+    /// The cap with which the lab entered.
+    pub first_weight_cap: u64,
     pub first_descriptor: Descriptor,
     /// Every node that the lab ever listed. One that its newest list omits is draining.
     pub nodes: Vec<NodeEntry>,
@@ -97,7 +99,13 @@ impl Lab {
 
     /// Returns the weight with which the lab entered the pool.
     pub(super) fn get_first_weight(&self) -> u64 {
-        sum_active_weights(&self.first_list.nodes).min(self.weight_cap)
+        sum_active_weights(&self.first_list.nodes).min(self.first_weight_cap)
+    }
+
+    /// `None` restores the cap with which the lab entered.
+    pub(super) fn set_weight_cap(&mut self, weight_cap: Option<u64>) {
+        self.weight_cap = weight_cap.unwrap_or(self.first_weight_cap);
+        self.weight = sum_active_weights(&self.nodes).min(self.weight_cap);
     }
 
     pub(super) fn new(
@@ -114,6 +122,7 @@ impl Lab {
             name: admission.lab.name.clone(),
             site: site.map(String::from),
             weight_cap: admission.weight_cap,
+            first_weight_cap: admission.weight_cap,
             first_descriptor: admission.build_first_descriptor(incarnations),
             nodes: Vec::new(),
             weight: 0,

@@ -1,4 +1,4 @@
-//! The limits and the tier table that the founders fix for the life of a pool.
+//! A pool's limits and its tier table.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,8 @@ pub struct Limits {
     /// A shard splits at this update rate.
     pub split_updates_per_second: u64,
     pub max_shards_per_owner: u64,
-    /// An unreachable replica is replaced after this time. It also determines [`Self::get_lease_period_us`].
+    /// An unreachable replica is replaced after this time. Its value at the founding also determines
+    /// [`super::Membership::get_lease_period_us`].
     pub repair_grace_ms: u64,
     /// The bandwidth that one node spends on repair.
     pub repair_bytes_per_second: u64,
@@ -72,12 +73,12 @@ impl Default for TierTable {
 impl Limits {
     /// Returns how long a replica keeps voting after most directory nodes last confirmed that it is not retired.
     /// The lower bound leaves a busy machine time for the renewal.
-    pub fn get_lease_period_us(&self) -> u64 {
+    pub(super) fn get_lease_period_us(&self) -> u64 {
         self.repair_grace_ms.clamp(15_000, 600_000) * 1000
     }
 
     /// Returns how long a forced seal waits for such a lease. The margin covers clocks that run at different rates.
-    pub fn get_lease_wait_us(&self) -> u64 {
+    pub(super) fn get_lease_wait_us(&self) -> u64 {
         self.get_lease_period_us() * 11 / 10
     }
 

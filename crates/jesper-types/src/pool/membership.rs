@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use super::{
-    ConfigError, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry, PoolConfig,
-    PoolSettings, SiteCaps, TierTable, placement::Candidate, write_file,
+    Amendment, ConfigError, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry, PoolConfig,
+    SiteCaps, SponsorCertificate, TierTable, placement::Candidate, write_file,
 };
 use crate::{Descriptor, FileFormat, Incarnation, LabId, Member, NodeId, PoolId, Signed, Verifier, decode};
 
@@ -15,7 +15,10 @@ const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", versio
 #[derive(Clone, Debug)]
 pub struct Membership {
     pool_id: PoolId,
-    settings: PoolSettings,
+    founding_limits: Limits,
+    settings: Arc<Amendment>,
+    /// The certificate of `settings`, unless they are those of the founding.
+    pub(super) amendment: Option<Arc<SponsorCertificate>>,
     sponsor_count: usize,
     /// The founders by name, then the other labs in the order in which their admissions were applied.
     labs: Vec<Arc<Lab>>,
@@ -31,7 +34,14 @@ impl Membership {
         let majority = config.founders.len() / 2 + 1;
         let mut membership = Self {
             pool_id: config.id,
-            settings: config.settings.clone(),
+            founding_limits: config.settings.limits.clone(),
+            settings: Arc::new(Amendment {
+                number: 0,
+                limits: config.settings.limits.clone(),
+                tier_table: config.settings.tier_table.clone(),
+                weight_caps: Default::default(),
+            }),
+            amendment: None,
             sponsor_count: config.settings.sponsor_count.map_or(majority, |count| count as usize),
             labs: Vec::new(),
             lab_indexes: foldhash::HashMap::default(),
@@ -83,6 +93,20 @@ impl Membership {
         self.pool_id
     }
 
+    /// Returns the latest amendment, or the founding settings as number 0.
+    pub fn settings(&self) -> &Amendment {
+        &self.settings
+    }
+
+    /// No amendment changes this, because a forced seal must outwait the leases of nodes that have missed it.
+    pub fn get_lease_period_us(&self) -> u64 {
+        self.founding_limits.get_lease_period_us()
+    }
+
+    pub fn get_lease_wait_us(&self) -> u64 {
+        self.founding_limits.get_lease_wait_us()
+    }
+
     pub fn limits(&self) -> &Limits {
         &self.settings.limits
     }
@@ -91,7 +115,7 @@ impl Membership {
         &self.settings.tier_table
     }
 
-    /// The number of signatures that admit or remove a lab.
+    /// The number of signatures that a [`super::Decision`] needs.
     pub fn sponsor_count(&self) -> usize {
         self.sponsor_count
     }
@@ -216,7 +240,15 @@ impl Membership {
         self.list_all_labs().map(|lab| &lab.first_descriptor)
     }
 
+    pub(super) fn store_amendment(&mut self, amendment: &Amendment, certificate: &Arc<SponsorCertificate>) {
+        (self.settings, self.amendment) = (Arc::new(amendment.clone()), Some(certificate.clone()));
+        for lab in self.labs.clone() {
+            self.store_lab(Lab::clone(&lab));
+        }
+    }
+
     pub(super) fn store_lab(&mut self, mut lab: Lab) {
+        lab.set_weight_cap(self.settings.weight_caps.get(&lab.id).copied());
         lab.removed_users = lab.find_removed_users();
         self.generation += 1;
         if self.get_lab(&lab.id).is_none_or(|stored| stored.is_removed() != lab.is_removed()) {

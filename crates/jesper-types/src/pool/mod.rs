@@ -3,6 +3,7 @@
 
 mod access;
 mod admission;
+mod amendment;
 mod client_config;
 mod config;
 mod config_cache;
@@ -24,6 +25,7 @@ mod updates;
 
 pub use access::*;
 pub use admission::*;
+pub use amendment::*;
 pub use client_config::*;
 pub use config::*;
 pub use files::*;

@@ -40,10 +40,10 @@ impl Membership {
         (self.list_labs().filter(|lab| lab.list_nodes().next().is_some()).count() + 3) / 2
     }
 
-    /// Returns the number of admissions and removals since the founding.
+    /// Returns the number of admissions, removals and amendments since the founding.
     pub fn count_certificates(&self) -> u64 {
         let count_lab_certificates = |lab: &Lab| u64::from(!lab.is_founder()) + u64::from(lab.is_removed());
-        self.list_all_labs().map(count_lab_certificates).sum()
+        self.list_all_labs().map(count_lab_certificates).sum::<u64>() + u64::from(self.settings().number)
     }
 
     /// Returns an id for the valid and unapplied `update`, if a replaced root key can have signed it: it is a root key

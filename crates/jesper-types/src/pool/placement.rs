@@ -53,7 +53,22 @@ impl Membership {
         labs
     }
 
-    pub(super) fn select_replicas(
+    /// Places a new lab's first shard by the weights with which the labs entered, so that no drain or added node
+    /// changes its labs while sponsors sign. The shard moves later if the present weights place it elsewhere.
+    pub(super) fn select_first_replicas(&self, owner_with_site: (&LabId, Option<&str>)) -> Vec<Vec<NodeId>> {
+        let candidates =
+            self.list_labs().map(|lab| Candidate { weight: lab.get_first_weight(), ..lab.into() });
+        select_replicas(
+            &self.pool_id(),
+            candidates,
+            self.get_site_caps(),
+            owner_with_site,
+            ReplicaGroupId::default(),
+            &|_| false,
+        )
+    }
+
+    fn select_replicas(
         &self,
         owner_with_site: (&LabId, Option<&str>),
         slot: ReplicaGroupId,

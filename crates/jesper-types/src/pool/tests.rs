@@ -82,13 +82,63 @@ fn an_admitted_lab_starts_on_the_current_incarnations() {
         pool.membership.apply_update(&MembershipUpdate::Incarnation(notice.into()), &verifier).unwrap();
         decisions.push(propose_admission(&pool, &applicant));
     }
-    assert!(decisions[2].has_same_first_replicas(&decisions[1]));
-    assert!(!decisions[2].has_same_first_replicas(&decisions[0]));
+    let check_replicas = |decision| pool.membership.check_first_replicas(&admission, decision);
+    assert_eq!(check_replicas(&decisions[1]), Ok(()));
+    assert_eq!(check_replicas(&decisions[0]), Err(MembershipError::OutdatedFirstReplicas));
 
     let text = toml::to_string(&sign_decision(&pool, &decisions[2], 4)).unwrap();
     pool.membership.apply_update(&create_update(toml::from_str(&text).unwrap()), &verifier).unwrap();
     let replicas = pool.membership.get_lab(&applicant.id).unwrap().first_descriptor.replicas;
     assert_eq!(replicas, admission.first_replicas.map(|node| pool.membership.get_member(&node)));
+}
+
+#[test]
+fn first_replicas_must_be_in_the_selected_labs() {
+    let (pool, _) = create_pool();
+    let decision = propose_admission(&pool, &GeneratedLab::new(1, 7, 1));
+    let Decision::Admit(mut admission) = decision.clone() else { panic!("all incarnations are 0") };
+    assert_eq!(pool.membership.check_first_replicas(&admission, &decision), Ok(()));
+    let is_unselected =
+        |node: &NodeId| admission.first_replicas.iter().all(|replica| replica.lab != node.lab);
+    admission.first_replicas[4] = pool.membership.list_nodes().find(is_unselected).unwrap();
+    assert_eq!(
+        pool.membership.check_first_replicas(&admission, &decision),
+        Err(MembershipError::OutdatedFirstReplicas)
+    );
+}
+
+#[test]
+fn amendments_converge_in_any_order_and_keep_the_lease_period() {
+    let (pool, verifier) = create_pool();
+    let create_amendment = |number, repair_grace_ms, sponsor_count| {
+        let mut amendment = Amendment { number, ..pool.membership.settings().clone() };
+        amendment.limits.repair_grace_ms = repair_grace_ms;
+        amendment.weight_caps.extend((number == 1).then_some((pool.labs[0].id, 1)));
+        create_update(sign_decision(&pool, &Decision::Amend(amendment.into()), sponsor_count))
+    };
+    let mut first = pool.membership.clone();
+    assert!(matches!(
+        first.apply_update(&create_amendment(1, 1000, 3), &verifier),
+        Err(MembershipError::MissingSponsors { .. })
+    ));
+    assert!(matches!(
+        first.apply_update(&create_amendment(1, 0, 4), &verifier),
+        Err(MembershipError::InvalidSettings(_))
+    ));
+    assert_eq!(first.apply_update(&create_amendment(0, 1000, 4), &verifier), Ok(false));
+    assert_eq!(first.apply_update(&create_amendment(1, 1000, 4), &verifier), Ok(true));
+    assert_eq!((first.get_lab(&pool.labs[0].id).unwrap().weight, first.limits().repair_grace_ms), (1, 1000));
+    assert_eq!(first.get_lease_period_us(), pool.membership.get_lease_period_us());
+
+    let mut second = pool.membership.clone();
+    first.apply_update(&create_amendment(2, 2000, 4), &verifier).unwrap();
+    second.apply_updates(&[create_amendment(2, 3000, 4), create_amendment(1, 1000, 4)], &verifier).unwrap();
+    first.apply_updates(&second.list_missing_updates(&first.compute_digest()), &verifier).unwrap();
+    second.apply_updates(&first.list_missing_updates(&second.compute_digest()), &verifier).unwrap();
+    assert_eq!((first.settings(), first.count_certificates()), (second.settings(), 2));
+    assert_eq!(first.list_missing_updates(&second.compute_digest()), []);
+    let get_weight = |membership: &Membership| membership.get_lab(&pool.labs[0].id).unwrap().weight;
+    assert_eq!(get_weight(&first), get_weight(&pool.membership));
 }
 
 #[test]

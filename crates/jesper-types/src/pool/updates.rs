@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::amendment::AmendmentRank;
 use super::{
     Admission, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
     SponsorCertificate, compute_default_weight_cap, validate_name,
 };
-use crate::{
-    Hash, Incarnation, LabId, ReplicaGroupId, Signature, Signed, Verifier, VerifyError, hash_object,
-};
+use crate::{Hash, Incarnation, LabId, Signature, Signed, Verifier, VerifyError, hash_object};
 
 /// A node ends its response to a membership request with the update that reaches this size.
 pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
@@ -27,7 +26,10 @@ pub enum MembershipUpdate {
 
 /// A summary of a membership, with one entry per lab that changed since the founding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MembershipDigest(BTreeMap<LabId, LabDigest>);
+pub struct MembershipDigest {
+    labs: BTreeMap<LabId, LabDigest>,
+    amendment: Option<AmendmentRank>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
@@ -45,6 +47,10 @@ pub enum MembershipError {
     AlreadyAdmitted(String),
     #[error("the first replicas of lab {0} are not in five other labs")]
     InvalidFirstReplicas(String),
+    #[error(
+        "the first replicas differ from the pool's present placement; start again with `jesper pool admit`"
+    )]
+    OutdatedFirstReplicas,
     #[error("the root keys in the node list of lab {0} contradict those that it published before")]
     ConflictingRootKey(String),
     #[error(
@@ -69,6 +75,10 @@ pub enum MembershipError {
     TooFewLabs(usize),
     #[error("invalid pool settings: {0}")]
     InvalidSettings(String),
+    #[error(
+        "this is amendment {actual}, but the pool is at amendment {present}; start again with `jesper pool amend`"
+    )]
+    OutdatedAmendment { actual: u32, present: u32 },
     #[error("invalid key ring: {0}")]
     InvalidKeyRing(&'static str),
 }
@@ -81,7 +91,9 @@ impl Membership {
         verifier: &Verifier,
     ) -> Result<bool, MembershipError> {
         let changed_lab = match update {
-            MembershipUpdate::Certificate(certificate) => self.merge_certificate(certificate, verifier)?,
+            MembershipUpdate::Certificate(certificate) => {
+                return self.apply_certificate(certificate, verifier);
+            }
             MembershipUpdate::NodeList(list) => self.merge_node_list(list, verifier)?,
             MembershipUpdate::Incarnation(notice) => self.merge_incarnation(notice, verifier)?,
             MembershipUpdate::KeyRing(ring) => self.merge_key_ring(ring, verifier)?,
@@ -122,14 +134,17 @@ impl Membership {
 
     pub fn compute_digest(&self) -> MembershipDigest {
         let digests = self.list_all_labs().map(|lab| (lab.id, LabDigest::new(lab)));
-        MembershipDigest(digests.filter(|(_, digest)| *digest != LabDigest::default()).collect())
+        MembershipDigest {
+            labs: digests.filter(|(_, digest)| *digest != LabDigest::default()).collect(),
+            amendment: self.settings().compute_rank(),
+        }
     }
 
     /// As [`Self::compute_digest`], but it selects no node list or key ring of a known lab other than `selected`.
     pub fn compute_lab_digest(&self, selected: &LabId) -> MembershipDigest {
         let mut digest = self.compute_digest();
         for lab in self.list_all_labs().filter(|lab| lab.id != *selected) {
-            digest.0.entry(lab.id).or_default().precedence = (u64::MAX, u64::MAX);
+            digest.labs.entry(lab.id).or_default().precedence = (u64::MAX, u64::MAX);
         }
         digest
     }
@@ -139,7 +154,8 @@ impl Membership {
     pub fn list_missing_updates(&self, digest: &MembershipDigest) -> Vec<MembershipUpdate> {
         let (mut updates, mut removals) = (Vec::new(), Vec::new());
         for lab in self.list_all_labs() {
-            let (local, remote) = (LabDigest::new(lab), digest.0.get(&lab.id).copied().unwrap_or_default());
+            let (local, remote) =
+                (LabDigest::new(lab), digest.labs.get(&lab.id).copied().unwrap_or_default());
             if !remote.has_admission {
                 updates.extend(lab.admission.clone().map(MembershipUpdate::Certificate));
             }
@@ -161,6 +177,9 @@ impl Membership {
             }
         }
         updates.append(&mut removals);
+        if self.settings().compute_rank() > digest.amendment {
+            updates.extend(self.amendment.clone().map(MembershipUpdate::Certificate));
+        }
         updates
     }
 
@@ -175,7 +194,7 @@ impl Membership {
         membership
     }
 
-    /// Returns the decision that admits the lab of `list`, with its first shard placed on the current nodes.
+    /// Returns the decision that admits the lab of `list`, with its first shard placed on active nodes.
     pub fn propose_admission(
         &self,
         list: NodeList,
@@ -191,7 +210,7 @@ impl Membership {
         if !list.nodes.iter().any(|node| node.is_active()) {
             return Err(MembershipError::NoActiveNode(list.name));
         }
-        let labs = self.select_replicas((&id, site), ReplicaGroupId::default(), &|_| false);
+        let labs = self.select_first_replicas((&id, site));
         let replicas = Vec::from_iter(labs.iter().map(|nodes| nodes[0]));
         let first_replicas =
             replicas.try_into().map_err(|found: Vec<_>| MembershipError::TooFewLabs(found.len() + 1))?;
@@ -208,6 +227,28 @@ impl Membership {
             Some(site) => Decision::AdmitInSite { site: site.into(), admission },
             None => Decision::Admit(admission),
         })
+    }
+
+    /// Fails unless the first replicas of `admission` are in the labs that [`Self::propose_admission`] selects, with their
+    /// current disks. One disk may differ, or a node could block every admission by announcing new ones.
+    pub fn check_first_replicas(
+        &self,
+        admission: &Admission,
+        decision: &Decision,
+    ) -> Result<(), MembershipError> {
+        let labs = self.select_first_replicas((&admission.lab.compute_lab_id(), decision.get_site()));
+        let replicas = admission.build_first_descriptor(decision.get_incarnations()).replicas;
+        let is_valid =
+            labs.iter().map(|nodes| nodes[0].lab).eq(replicas.iter().map(|replica| replica.node.lab))
+                && replicas.iter().all(|replica| self.is_known_node(&replica.node))
+                && replicas
+                    .iter()
+                    .filter(|replica| {
+                        self.is_retired(&replica.node) || self.get_member(&replica.node) != **replica
+                    })
+                    .count()
+                    <= 1;
+        if is_valid { Ok(()) } else { Err(MembershipError::OutdatedFirstReplicas) }
     }
 
     /// Verifies each signature that `certificate` has, under any past or present root key of its sponsor.
@@ -238,17 +279,17 @@ impl Membership {
         certificate.signatures.iter().filter(is_current).count()
     }
 
-    fn merge_certificate(
-        &self,
+    fn apply_certificate(
+        &mut self,
         certificate: &Arc<SponsorCertificate>,
         verifier: &Verifier,
-    ) -> Result<Option<Lab>, MembershipError> {
+    ) -> Result<bool, MembershipError> {
         let (actual, required) = (certificate.signatures.len(), self.sponsor_count());
         if actual < required {
             return Err(MembershipError::MissingSponsors { actual, required });
         }
         self.verify_sponsors(certificate, verifier)?;
-        match &certificate.decision {
+        let changed_lab = match &certificate.decision {
             Decision::Admit(admission)
             | Decision::AdmitInSite { admission, .. }
             | Decision::AdmitWithIncarnations { admission, .. } => {
@@ -270,7 +311,13 @@ impl Membership {
                     lab
                 }))
             }
-        }
+            Decision::Amend(amendment) => {
+                amendment.validate()?;
+                let is_higher = amendment.compute_rank() > self.settings().compute_rank();
+                return Ok(is_higher.then(|| self.store_amendment(amendment, certificate)).is_some());
+            }
+        }?;
+        Ok(changed_lab.map(|lab| self.store_lab(lab)).is_some())
     }
 
     fn merge_node_list(

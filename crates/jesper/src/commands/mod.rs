@@ -20,6 +20,8 @@ mod node_drain;
 mod node_replace_disk;
 mod node_run;
 mod pool;
+mod pool_amendment;
+mod pool_merge;
 mod pool_settings;
 mod publication;
 mod put;

@@ -1,4 +1,4 @@
-//! `jesper pool`: founds a pool, and admits and removes labs by their sponsors' signatures.
+//! `jesper pool`: founds a pool, and changes its labs and settings by their sponsors' signatures.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -10,8 +10,8 @@ use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool}
 use jesper_client::{Publisher, RecordClient};
 use jesper_types::wire::VersionClaim;
 use jesper_types::{
-    Admission, Decision, LabId, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate,
-    SponsorCertificate, Verifier,
+    Admission, Decision, LabId, LabSites, MAX_WEIGHT_CAP, MIN_LAB_COUNT, Membership, MembershipError,
+    MembershipUpdate, SponsorCertificate, Verifier,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -19,6 +19,8 @@ use serde_json::json;
 use super::lab_session::{LabArguments, LabSession};
 use super::membership_lock::MembershipLock;
 use super::node_drain::count_shards_dependent_on_lab;
+use super::pool_amendment::{AmendArguments, describe_amendment, print_settings};
+use super::pool_merge::merge_certificates;
 use super::pool_settings::SettingsArguments;
 use super::publication::{publish_lab_file, require_lab_count, require_quorum};
 use crate::context::{Context, block_on};
@@ -58,7 +60,7 @@ enum PoolCommand {
         #[arg(value_name = "LAB_TOML")]
         lab_file: PathBuf,
         /// The highest total weight of the lab's nodes [default: twice the present one]
-        #[arg(long, value_name = "WEIGHT", value_parser = clap::value_parser!(u64).range(1..1 << 48))]
+        #[arg(long, value_name = "WEIGHT", value_parser = clap::value_parser!(u64).range(1..=MAX_WEIGHT_CAP))]
         weight_cap: Option<u64>,
         /// The site of the labs with which the applicant can fail together [default: none]
         #[arg(long)]
@@ -73,14 +75,30 @@ enum PoolCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Propose to change limits, tiers or weight caps, as the first sponsor
+    Amend {
+        #[command(flatten)]
+        changes: AmendArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Add this lab's signature to a certificate; the last required one publishes it
     Sign {
-        /// The file from `pool admit` or `pool remove`
+        /// The file from `pool admit`, `pool remove` or `pool amend`
         certificate: PathBuf,
         #[command(flatten)]
         lab: LabArguments,
     },
-    /// Publish a certificate or lab.toml that was signed with --offline
+    /// Join copies of one certificate that sponsors have signed in parallel
+    Merge {
+        /// The copies; of two signatures by one sponsor, the later file's is kept
+        #[arg(value_name = "FILE", required = true)]
+        files: Vec<PathBuf>,
+        /// Where to write the certificate with all signatures
+        #[arg(short, long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Publish a merged certificate, or a certificate or lab.toml that was signed with --offline
     Publish {
         /// The signed file
         file: PathBuf,
@@ -89,6 +107,8 @@ enum PoolCommand {
     },
     /// List the pool's labs
     Labs,
+    /// Show the pool's present limits, tiers and weight caps
+    Settings,
 }
 
 #[derive(Clone, Copy, Default, clap::Args)]
@@ -140,6 +160,11 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                     })
                     .await
             }
+            PoolCommand::Amend { changes, proposal } => {
+                proposal.propose_decision(context, |pool| changes.create_decision(pool)).await
+            }
+            PoolCommand::Merge { files, output } => merge_certificates(&files, &output, context).await,
+            PoolCommand::Settings => print_settings(context).await,
             PoolCommand::Sign { certificate: path, lab } => {
                 let session = lab.open_session(context).await?;
                 let file = CertificateFile::load(&path, session.lab.get_membership()?.pool_id())?;
@@ -205,7 +230,10 @@ async fn sign_certificate(
     } else if signature_count >= required_count {
         format!("It takes effect after `jesper pool publish {}`.", path.display())
     } else {
-        format!("Send {} to the next sponsor, for `jesper pool sign`.", path.display())
+        format!(
+            "Send {} to the other sponsors, for `jesper pool sign`. `jesper pool merge` joins their copies.",
+            path.display()
+        )
     };
     context.print_result(
         &json!({ "signature_count": signature_count, "required_count": required_count, "published": is_published }),
@@ -220,12 +248,8 @@ fn check_decision(decision: &Decision, membership: &Membership) -> Result<String
         | Decision::AdmitInSite { admission, .. }
         | Decision::AdmitWithIncarnations { admission, .. } => {
             let site = decision.get_site();
-            let expected =
-                membership.propose_admission(admission.lab.clone(), Some(admission.weight_cap), site)?;
-            ensure!(
-                expected.has_same_first_replicas(decision),
-                "the first replicas differ from the pool's present placement; start again with `jesper pool admit`"
-            );
+            membership.propose_admission(admission.lab.clone(), Some(admission.weight_cap), site)?;
+            membership.check_first_replicas(admission, decision)?;
             let site_suffix = site.map_or(String::new(), |site| format!(" in site {site}"));
             Ok(format!(
                 "admission of lab {} (id {}){site_suffix}",
@@ -233,6 +257,7 @@ fn check_decision(decision: &Decision, membership: &Membership) -> Result<String
                 admission.lab.compute_lab_id()
             ))
         }
+        Decision::Amend(amendment) => describe_amendment(amendment, membership),
         Decision::Remove(id) => {
             let lab = membership
                 .get_lab(id)
@@ -304,7 +329,7 @@ async fn publish_decision(
         known = survey.membership.clone();
         if !overrides.without_quorum {
             require_lab_count(survey.count_responding_labs(), known.compute_lab_quorum(), "respond").context(
-                "cannot exclude another admission or removal; if the other labs are destroyed, use `jesper pool publish --without-quorum`",
+                "cannot exclude another admission or removal, or an amendment; if the other labs are destroyed, use `jesper pool publish --without-quorum`",
             )?;
         }
         known.check_new_update(&update, &verifier)?;
@@ -320,6 +345,9 @@ async fn publish_decision(
                 continue;
             }
             Decision::Remove(_) => {}
+            // Repeating a publication succeeds.
+            Decision::Amend(amendment) if **amendment == *known.settings() => {}
+            Decision::Amend(amendment) => known.check_next_amendment(amendment)?,
             Decision::Admit(admission)
             | Decision::AdmitInSite { admission, .. }
             | Decision::AdmitWithIncarnations { admission, .. } => {

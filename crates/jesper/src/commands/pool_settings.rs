@@ -1,10 +1,10 @@
-//! The flags that set a new pool's limits and tier table, shared by `pool found` and `dev up`.
+//! The flags that set a pool's limits and tier table, shared by `pool found`, `pool amend` and `dev up`.
 
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
-use jesper_types::{PoolSettings, Tier, read_toml};
+use jesper_types::{Limits, PoolSettings, Tier, TierTable, read_toml};
 
 use crate::exit::ExitCode;
 
@@ -14,37 +14,49 @@ pub struct SettingsArguments {
     /// TOML file with pool settings; the other flags override it
     #[arg(long, value_name = "FILE")]
     settings: Option<PathBuf>,
+    #[command(flatten)]
+    amendable: AmendableArguments,
+    /// Signatures needed to admit or remove a lab, or to amend the settings [default: a majority of the founders]
+    #[arg(long, value_name = "N")]
+    sponsor_count: Option<u32>,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+pub struct AmendableArguments {
     /// Set one limit, such as split_record_count=1000; repeatable
     #[arg(long = "limit", value_name = "NAME=VALUE", value_parser = parse_limit)]
     limits: Vec<(String, u64)>,
     /// One row of the tier table, such as 0,10TB,10000; repeat it for each tier
     #[arg(long = "tier", value_name = "THRESHOLD,QUOTA,JOB_TASKS", value_parser = parse_tier)]
     tiers: Vec<Tier>,
-    /// One requester supplies at most THRESHOLD/N of a tier's results [default: 5]
+    /// One requester supplies at most THRESHOLD/N of a tier's results [at the founding: 5]
     #[arg(long, value_name = "N")]
     min_requesters: Option<u64>,
-    /// Signatures needed to admit or remove a lab [default: a majority of the founders]
-    #[arg(long, value_name = "N")]
-    sponsor_count: Option<u32>,
 }
 
 impl SettingsArguments {
     pub fn build_settings(&self) -> Result<PoolSettings> {
         let mut settings: PoolSettings =
             self.settings.as_deref().map(read_toml).transpose()?.unwrap_or_default();
-        let mut limits = serde_json::to_value(&settings.limits)?;
-        for (name, value) in &self.limits {
-            limits[name] = (*value).into();
-        }
-        settings.limits = serde_json::from_value(limits)
-            .map_err(|error| ExitCode::Usage.with_message(format!("invalid --limit: {error}")))?;
-        if !self.tiers.is_empty() {
-            settings.tier_table.tiers.clone_from(&self.tiers);
-        }
-        settings.tier_table.min_requesters =
-            self.min_requesters.unwrap_or(settings.tier_table.min_requesters);
+        self.amendable.apply_flags(&mut settings.limits, &mut settings.tier_table)?;
         settings.sponsor_count = self.sponsor_count.or(settings.sponsor_count);
         Ok(settings)
+    }
+}
+
+impl AmendableArguments {
+    pub fn apply_flags(&self, limits: &mut Limits, tier_table: &mut TierTable) -> Result<()> {
+        let mut fields = serde_json::to_value(&*limits)?;
+        for (name, value) in &self.limits {
+            fields[name] = (*value).into();
+        }
+        *limits = serde_json::from_value(fields)
+            .map_err(|error| ExitCode::Usage.with_message(format!("invalid --limit: {error}")))?;
+        if !self.tiers.is_empty() {
+            tier_table.tiers.clone_from(&self.tiers);
+        }
+        tier_table.min_requesters = self.min_requesters.unwrap_or(tier_table.min_requesters);
+        Ok(())
     }
 }
 

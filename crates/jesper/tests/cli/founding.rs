@@ -22,7 +22,7 @@ struct Workspace {
 
 impl Workspace {
     fn new() -> Self {
-        let ports = jesper_admin::find_free_loopback_ports(10).unwrap();
+        let ports = jesper_admin::find_free_loopback_ports(16).unwrap();
         Self {
             directory: TempDir::new().unwrap(),
             host: ports.names[0].clone(),
@@ -146,6 +146,73 @@ fn six_labs_found_a_pool_then_admit_a_seventh_drain_a_node_and_remove_the_sevent
     wait_until("the removed lab is replaced", || workspace.count_shards_on("gauss.n1") == 0);
     workspace.run("--config gauss/client.toml get ada:raw/key").assert_failure(8, "not a member");
     workspace.assert_values("bohr", &FOUNDERS);
+}
+
+#[test]
+fn sponsors_sign_in_parallel_and_amend_the_settings() {
+    let mut workspace = Workspace::new();
+    FOUNDERS.into_iter().chain(["gauss"]).for_each(|lab| workspace.create_lab(lab));
+    FOUNDERS.into_iter().for_each(|lab| workspace.add_node(lab, "n2"));
+    workspace.found_pool(&FOUNDERS, "--tier 0,20kB,10").assert_success();
+    for lab in FOUNDERS {
+        workspace.run(&format!("lab join --pool pool.toml --lab-dir {lab}")).assert_success();
+        ["n1", "n2"].into_iter().for_each(|node| workspace.deploy_node(lab, node));
+    }
+    workspace.put_value("ada");
+    fs::write(workspace.get_path("large"), [7; 50_000]).unwrap();
+    let put_large_value = || workspace.run("--config ada/client.toml put large ada:raw/large").exit_code;
+    wait_until("the quota refuses a put", || put_large_value() == Some(8));
+
+    let amend = |flags: &str| workspace.run(&format!("pool amend {flags} --lab-dir ada"));
+    amend("-o none.toml").assert_failure(2, "changes nothing");
+    amend("--weight-cap nobody=5 -o none.toml").assert_failure(2, "no lab named");
+    amend("--limit repair_grace_ms=0 -o none.toml").assert_failure(1, "outside the range");
+    let text = amend("--tier 0,1GB,10 --weight-cap bohr=900 -o first.toml").into_text();
+    assert!(
+        text.contains("20000 bytes, 10 tasks per job -> 0 results, 1000000000 bytes")
+            && text.contains("400 -> 900"),
+        "{text}"
+    );
+    amend("--limit repair_grace_ms=1h -o second.toml").assert_success();
+    workspace.run("pool admit gauss/lab.toml -o admission.toml --lab-dir ada").assert_success();
+    let sign_in_parallel = |file: &str| {
+        let copies = FOUNDERS[1..4].iter().map(|lab| {
+            let copy = format!("{lab}-{file}");
+            fs::copy(workspace.get_path(file), workspace.get_path(&copy)).unwrap();
+            assert_eq!(workspace.sign_certificate(&copy, &[lab])["signature_count"], 2);
+            copy
+        });
+        workspace
+            .run(&format!("pool merge {} -o all-{file}", Vec::from_iter(copies).join(" ")))
+            .assert_success();
+    };
+    ["first.toml", "second.toml"].into_iter().for_each(sign_in_parallel);
+    workspace
+        .run("pool merge bohr-first.toml curie-second.toml -o mixed.toml")
+        .assert_failure(1, "different decisions");
+    let forged =
+        fs::read_to_string(workspace.get_path("all-first.toml")).unwrap().replace("1000000000", "9000000000");
+    fs::write(workspace.get_path("forged.toml"), forged).unwrap();
+    let run_as_ada = |command: &str| workspace.run(&format!("--config ada/client.toml {command}"));
+    run_as_ada("pool merge forged.toml -o mixed.toml").assert_failure(1, "signature");
+    run_as_ada("pool publish forged.toml").assert_failure(1, "signature");
+
+    for _ in 0..2 {
+        run_as_ada("pool publish all-first.toml").assert_success();
+    }
+    run_as_ada("pool publish all-second.toml").assert_failure(1, "start again with `jesper pool amend`");
+    wait_until("the new quota admits the put", || put_large_value() == Some(0));
+    wait_until("another lab shows the first amendment only", || {
+        let settings = workspace.run("--config fermi/client.toml pool settings --json").parse_json();
+        settings["weight_caps"]["bohr"] == 900 && settings["limits"]["repair_grace_ms"] == 600_000
+    });
+
+    // Every lab drains a node, so the drains include first replicas and change the weights.
+    for lab in FOUNDERS {
+        workspace.run(&format!("node drain n1 --lab-dir {lab}")).assert_success();
+    }
+    sign_in_parallel("admission.toml");
+    run_as_ada("pool publish all-admission.toml").assert_success();
 }
 
 #[test]
