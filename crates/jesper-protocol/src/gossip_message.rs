@@ -16,14 +16,15 @@ pub enum GossipMessage {
         checksums: Checksums,
         sent_at: Timestamp,
         is_reply: bool,
+        /// The time of one of the sender's forks.
+        fork_time: Option<ForkTime>,
     },
     MembershipRequest(MembershipDigest),
     Membership(Vec<MembershipUpdate>),
     /// The sorted ids of the evidence that the sender holds.
     EvidenceRequest(Vec<Hash>),
     Evidence(Vec<Evidence>),
-    /// A fork with the time at which the sender first held it. Within a lab, it is one that not all nodes keep.
-    /// A node of another lab answers if it held the fork earlier.
+    /// A fork that not all nodes keep, with the time at which the sender first held it.
     ExcessEvidence(Evidence, Timestamp),
     /// Per owner, the checksum of its routes and sizes. Answered by `DirectoryRequest`s.
     OwnerChecksums(Vec<(LabId, u64)>),
@@ -46,6 +47,16 @@ pub enum GossipMessage {
     ReservationRequest(MembershipDigest),
     /// The sender's reservations for changes that it does not hold.
     Reservations(Vec<(LockScope, StoredReservation)>),
+    /// To a directory node, which answers with those of its own times that are earlier.
+    ForkTimeRequest(Vec<ForkTime>),
+    ForkTimes(Vec<ForkTime>),
+}
+
+/// The wall time at which a node first held the evidence `id`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ForkTime {
+    pub id: Hash,
+    pub first_held_at: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -75,13 +75,8 @@ impl Gossip {
         evidence: Evidence,
         first_held_at: Timestamp,
     ) {
-        if self.add_evidence(context, from, evidence.clone()).is_err() {
-            return;
-        }
-        if from.lab == context.me.node.lab {
+        if self.add_evidence(context, from, evidence.clone()).is_ok() && from.lab == context.me.node.lab {
             self.penalties.record_fork(context, &evidence, first_held_at);
-        } else {
-            self.compare_evidence_time(context, from, evidence.compute_id(), first_held_at);
         }
     }
 

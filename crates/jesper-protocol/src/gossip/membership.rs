@@ -130,7 +130,7 @@ impl Gossip {
     pub(crate) fn send_membership_checks(&self, context: &mut Context) {
         for node in context.membership_check.take_due_requests(context.now) {
             send_message(context, node, GossipMessage::MembershipRequest(self.forwarded.digest.clone()));
-            self.send_summary(context, node);
+            self.send_summary(context, node, false);
         }
     }
 

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::{Evidence, Hash, LabId, NodeId, ShardId, Timestamp};
+use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
 use self::membership::{ForwardedMembership, UpdateReports};
@@ -59,7 +59,7 @@ pub(crate) struct Gossip {
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
     penalties: penalties::Penalties,
-    time_queries: BTreeMap<Hash, evidence_times::TimeQuery>,
+    time_queries: evidence_times::TimeQueries,
     /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
     recent_successions: VecDeque<ShardId>,
     /// The successions for the next message to each directory neighbour, with their sources.
@@ -94,15 +94,16 @@ impl Gossip {
         self.overlay.record_answer(&from);
         if matches!(
             message,
-            MembershipRequest(_) | ReservationRequest(_) | EvidenceRequest(_) | DirectoryRequest(_)
+            MembershipRequest(_) | ReservationRequest(_) | EvidenceRequest(_) | DirectoryRequest(_) | ForkTimeRequest(_)
         ) && !self.admit_answer(from.lab)
         {
             return;
         }
         // Invalid items are dropped. If the cause is this node's outdated view, a later round fetches them again.
         match message {
-            Summary { checksums, sent_at, is_reply } => {
+            Summary { checksums, sent_at, is_reply, fork_time } => {
                 context.add_clock_sample(from, sent_at);
+                fork_time.inspect(|sample| self.compare_fork_time(context, *sample));
                 if is_reply && !self.update_reports.own_rotation_holders.contains(&from.lab) {
                     context.membership_check.record_response(from);
                 }
@@ -135,6 +136,8 @@ impl Gossip {
             ExcessEvidence(evidence, first_held_at) => {
                 self.handle_excess_evidence(context, from, evidence, first_held_at)
             }
+            ForkTimeRequest(times) => self.answer_fork_time_request(context, from, &times),
+            ForkTimes(times) => self.handle_fork_times(context, from, times),
             OwnerChecksums(checksums) => self.handle_owner_checksums(context, from, checksums),
             DirectoryRequest(shards) => self.answer_directory_request(context, from, &shards),
             Successions(successions) => self.handle_successions(context, from, successions),
@@ -186,29 +189,25 @@ impl Gossip {
             neighbours.iter().enumerate().filter(|(index, _)| is_selected(*index)).collect();
         for (_, &neighbour) in selected {
             self.overlay.record_request(neighbour, context.now);
-            self.send_summary(context, neighbour);
+            self.send_summary(context, neighbour, false);
         }
         self.run_usage_round(context);
         self.repeat_excess_evidence(context);
-        self.query_evidence_times(context);
         // All neighbours can be in this node's lab, and an idle shard sends no reports.
         if context.peers.clocks.needs_samples(self.round)
             && let Some(node) =
                 overlay::select_foreign_node(&context.membership, &context.me.node, self.round)
         {
-            self.send_summary(context, node);
+            self.send_summary(context, node, false);
         }
         context.peers.clocks.advance_round();
         self.round += 1;
     }
 
-    fn send_summary(&self, context: &mut Context, to: NodeId) {
-        let checksums = self.compute_checksums(context, &to);
-        send_message(
-            context,
-            to,
-            GossipMessage::Summary { checksums, sent_at: context.get_wall_time(), is_reply: false },
-        );
+    fn send_summary(&self, context: &mut Context, to: NodeId, is_reply: bool) {
+        let (checksums, fork_time) = (self.compute_checksums(context, &to), self.sample_fork_time(context));
+        let sent_at = context.get_wall_time();
+        send_message(context, to, GossipMessage::Summary { checksums, sent_at, is_reply, fork_time });
     }
 
     fn compute_checksums(&self, context: &Context, peer: &NodeId) -> Checksums {
@@ -222,11 +221,7 @@ impl Gossip {
     fn handle_summary(&mut self, context: &mut Context, from: NodeId, remote: Checksums, is_reply: bool) {
         let local = self.compute_checksums(context, &from);
         if !is_reply {
-            send_message(
-                context,
-                from,
-                GossipMessage::Summary { checksums: local, sent_at: context.get_wall_time(), is_reply: true },
-            );
+            self.send_summary(context, from, true);
         }
         if local.membership != remote.membership {
             self.request_membership(context, from);

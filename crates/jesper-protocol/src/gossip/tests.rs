@@ -10,6 +10,7 @@ use jesper_types::*;
 use super::evidence_set::MAX_EVIDENCE_PER_SHARD;
 use super::{Gossip, GossipMessage, ShardSize};
 use crate::context::Context;
+use crate::gossip_message::ForkTime;
 use crate::{Output, PeerMessage, SECOND};
 
 /// Both the tick interval and the one-way message delay.
@@ -234,10 +235,19 @@ fn two_labs_cannot_shorten_a_penalty() {
     let (fork, target) = (network.create_fork(1, [1, 2]), network.pool.labs[5].get_node(0));
     network.inject_message(GossipMessage::Evidence(vec![fork.clone()]));
     network.run_for(3 * SECOND);
+    let false_time = ForkTime { id: fork.compute_id(), first_held_at: 0 };
+    let (gossip, context) = &network.nodes[&target];
+    let checksums = gossip.compute_checksums(context, &target);
+    let summary = GossipMessage::Summary { checksums, sent_at: now, is_reply: true, fork_time: Some(false_time) };
     for (lab_index, node_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         let liar = network.pool.labs[lab_index].get_node(node_index);
-        network.deliver_message(liar, target, GossipMessage::ExcessEvidence(fork.clone(), 0));
+        network.deliver_message(liar, target, summary.clone());
+        network.deliver_message(liar, target, GossipMessage::ForkTimes(vec![false_time]));
     }
+    let is_query = |output: &Output| {
+        matches!(output, Output::Send(_, PeerMessage::Gossip(GossipMessage::ForkTimeRequest(_))))
+    };
+    assert_eq!(network.nodes[&target].1.outputs.iter().filter(|output| is_query(output)).count(), 5);
     network.run_for(5 * SECOND);
     assert_eq!(network.count_nodes(|gossip, context| !gossip.list_penalized_labs(context).is_empty()), 12);
 }
