@@ -9,7 +9,7 @@ use crate::SECOND;
 
 const MAX_SAMPLE_AGE_ROUNDS: usize = 30;
 const SAMPLE_RENEWAL_ROUNDS: usize = MAX_SAMPLE_AGE_ROUNDS / 2;
-const MIN_SAMPLE_COUNT: usize = 2;
+pub(crate) const MIN_SAMPLE_COUNT: usize = 2;
 
 /// Per other lab, its latest reported time with the number of gossip rounds since then.
 #[derive(Default)]

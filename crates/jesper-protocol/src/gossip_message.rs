@@ -11,7 +11,7 @@ use jesper_types::{
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum GossipMessage {
-    /// The keepalive. The receiver requests each part whose checksum differs from its own.
+    /// The receiver requests each part whose checksum differs from its own.
     Summary {
         checksums: Checksums,
         sent_at: Timestamp,

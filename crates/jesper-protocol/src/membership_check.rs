@@ -9,7 +9,6 @@ use jesper_types::{LabId, NodeId, QUORUM_SIZE, Timestamp};
 
 use crate::{MILLISECOND, SECOND, timer::has_elapsed};
 
-/// Gossip alone brings a message about every second.
 const MAX_SILENCE: u64 = 3 * SECOND;
 const REQUEST_INTERVAL: u64 = 500 * MILLISECOND;
 
@@ -26,6 +25,11 @@ pub(crate) struct MembershipCheck {
 impl MembershipCheck {
     pub fn is_current(&self, now: Timestamp) -> bool {
         self.responding_labs.len() + 1 >= QUORUM_SIZE && !has_elapsed(now, self.received_at, MAX_SILENCE)
+    }
+
+    /// Returns whether gossip should request a message from another lab, so that the next write needs no new check.
+    pub fn needs_message(&self, now: Timestamp) -> bool {
+        self.is_current(now) && has_elapsed(now, self.received_at, MAX_SILENCE / 2)
     }
 
     pub fn record_message(&mut self, now: Timestamp) {

@@ -1,9 +1,8 @@
 //! Spreads the little state that is not confined to one shard: membership and evidence to every node,
 //! successions to the owner's nodes and to directory nodes, and certified shard sizes to directory nodes.
 //!
-//! New items are verified and then flooded over a few stable neighbours. Once per round a node also exchanges
-//! checksums with one neighbour, and each side requests what differs, which repairs lost messages, restarts and
-//! partitions. A node's periodic traffic does not depend on the pool's size.
+//! New items are verified and then flooded over a few stable neighbours, and an exchange of checksums repairs what a
+//! flood has missed. A node's traffic depends on the rate of new items, but not on the pool's size.
 
 mod evidence;
 mod evidence_set;
@@ -15,6 +14,7 @@ mod penalties;
 mod reservations;
 mod routes;
 mod sizes;
+mod summaries;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -28,7 +28,7 @@ use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
 use self::membership::{ForwardedMembership, UpdateReports};
-use self::message::{send_batches, send_message};
+use self::message::send_batches;
 use self::overlay::{Group, Overlay};
 use self::reservations::ReservationRecovery;
 use self::sizes::SizeTable;
@@ -47,6 +47,7 @@ const MAX_ANSWERS_PER_LAB_AND_ROUND: usize = 64;
 #[derive(Default)]
 pub(crate) struct Gossip {
     overlay: Overlay,
+    confirmations: summaries::Confirmations,
     is_directory_node: bool,
     round: usize,
     round_started_at: Timestamp,
@@ -180,59 +181,11 @@ impl Gossip {
         self.sent_requests.clear();
         self.answer_counts.clear();
         self.trim_recent_successions();
-        let groups = [Group::Pool, Group::Lab, Group::Directory];
-        let neighbours =
-            self.overlay.list_neighbours(&groups[..2 + usize::from(self.is_directory_node)], context.now);
-        // The first round asks every neighbour, so that a restarted node catches up at once.
-        let is_selected = |index: usize| self.round == 0 || index == self.round % neighbours.len();
-        let selected: Vec<_> =
-            neighbours.iter().enumerate().filter(|(index, _)| is_selected(*index)).collect();
-        for (_, &neighbour) in selected {
-            self.overlay.record_request(neighbour, context.now);
-            self.send_summary(context, neighbour, false);
-        }
+        self.send_due_summaries(context);
         self.run_usage_round(context);
         self.repeat_excess_evidence(context);
-        // All neighbours can be in this node's lab, and an idle shard sends no reports.
-        if context.peers.clocks.needs_samples(self.round)
-            && let Some(node) =
-                overlay::select_foreign_node(&context.membership, &context.me.node, self.round)
-        {
-            self.send_summary(context, node, false);
-        }
         context.peers.clocks.advance_round();
         self.round += 1;
-    }
-
-    fn send_summary(&self, context: &mut Context, to: NodeId, is_reply: bool) {
-        let (checksums, fork_time) = (self.compute_checksums(context, &to), self.sample_fork_time(context));
-        let sent_at = context.get_wall_time();
-        send_message(context, to, GossipMessage::Summary { checksums, sent_at, is_reply, fork_time });
-    }
-
-    fn compute_checksums(&self, context: &Context, peer: &NodeId) -> Checksums {
-        Checksums {
-            membership: self.forwarded.checksum,
-            evidence: self.evidence.get_checksum(self.shares_directory(context, peer)),
-            directory: self.compute_directory_checksum(context, peer),
-        }
-    }
-
-    fn handle_summary(&mut self, context: &mut Context, from: NodeId, remote: Checksums, is_reply: bool) {
-        let local = self.compute_checksums(context, &from);
-        if !is_reply {
-            self.send_summary(context, from, true);
-        }
-        if local.membership != remote.membership {
-            self.request_membership(context, from);
-        }
-        if local.evidence != remote.evidence && self.admit_request(from, RequestKind::Evidence) {
-            send_message(context, from, GossipMessage::EvidenceRequest(self.evidence.list_ids()));
-        }
-        if local.directory != remote.directory {
-            self.refill.record_mismatch(self.round);
-            self.repair_directory(context, from);
-        }
     }
 
     /// Sends `items` to the neighbours in `group` other than `source`.

@@ -50,14 +50,16 @@ impl Overlay {
     }
 
     pub fn list_neighbours(&self, groups: &[Group], now: Timestamp) -> BTreeSet<NodeId> {
-        let is_silent = |node: &&NodeId| {
-            self.unanswered_since.get(node).is_some_and(|since| now.abs_diff(*since) > SILENCE_TIMEOUT_US)
-        };
+        let is_silent = |node: &&NodeId| self.is_silent(node, now);
         let directions = groups.iter().flat_map(|&group| &self.candidates[group as usize]);
         directions
             .flat_map(|nodes| nodes.iter().take(1 + nodes.iter().take_while(is_silent).count()))
             .copied()
             .collect()
+    }
+
+    pub fn is_silent(&self, node: &NodeId, now: Timestamp) -> bool {
+        self.unanswered_since.get(node).is_some_and(|since| now.abs_diff(*since) > SILENCE_TIMEOUT_US)
     }
 
     pub fn record_request(&mut self, node: NodeId, now: Timestamp) {
