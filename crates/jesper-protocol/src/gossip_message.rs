@@ -33,8 +33,8 @@ pub enum GossipMessage {
     /// Parents come before their successors.
     Successions(Vec<Arc<Succession>>),
     Sizes(Vec<Arc<ShardSize>>),
-    /// To a directory node of the sender's lab, with the checksum of the sender's totals.
-    UsageRequest(u64),
+    /// To a directory node of the sender's lab.
+    UsageRequest,
     /// Retained bytes per owner. It is accepted only within a lab, the unit of trust.
     Usage {
         totals: Vec<(LabId, u64)>,

@@ -32,7 +32,7 @@ use self::message::send_batches;
 use self::overlay::{Group, Overlay};
 use self::reservations::ReservationRecovery;
 use self::sizes::SizeTable;
-use self::usage::{SizeReports, TableRefill};
+use self::usage::{SizeReports, TableRefill, UsagePoll};
 use crate::context::Context;
 pub use crate::gossip_message::{Checksums, GossipMessage, ShardSize};
 
@@ -72,6 +72,7 @@ pub(crate) struct Gossip {
     reports: SizeReports,
     refill: TableRefill,
     usage: BTreeMap<LabId, u64>,
+    usage_poll: UsagePoll,
 }
 
 impl Gossip {
@@ -144,7 +145,7 @@ impl Gossip {
             Successions(successions) => self.handle_successions(context, from, successions),
             Sizes(sizes) => self.handle_sizes(context, sizes),
             FirstSizes(sizes) => self.handle_first_sizes(context, from, sizes),
-            UsageRequest(checksum) => self.answer_usage_request(context, from, checksum),
+            UsageRequest => self.answer_usage_request(context, from),
             Usage { totals, is_complete } => self.handle_usage(context, from, totals, is_complete),
         }
     }

@@ -1,7 +1,8 @@
 //! Brings each owner's storage usage to every node.
 //!
 //! A shard's members send its certified size to a directory node of their own lab. Directory nodes flood sizes
-//! among themselves, and the other nodes poll their own lab's directory nodes for the totals.
+//! among themselves, and the other nodes poll their own lab's directory nodes for the totals. In a large lab, a
+//! node polls rarely while none of its shards' owners can reach its quota before the next poll.
 //!
 //! A change is sent at once if it exceeds the shard's share of 1/128 of the base quota, so an owner's total lags
 //! by at most twice that plus a few seconds of writes. Smaller changes are sent at a rate that is fixed for the
@@ -15,7 +16,7 @@ use jesper_types::{
     CertifiedHead, Counter, LabId, NodeId, Shard, ShardId, Term, VerifyError, decode, encode,
 };
 
-use super::message::{compute_checksum, send_batches, send_message};
+use super::message::{send_batches, send_message};
 use super::overlay::is_directory_node;
 use super::{Gossip, GossipMessage};
 use crate::context::Context;
@@ -28,7 +29,12 @@ const QUOTA_PRECISION_DIVISOR: u64 = 128;
 const POOL_SMALL_REPORTS_PER_ROUND: usize = 4;
 const REFILL_ROUNDS_PER_MISMATCH: usize = 3;
 const MAX_REFILL_ROUNDS: usize = 10;
-const USAGE_POLL_ROUNDS: usize = 2;
+const MIN_POLL_ROUNDS: usize = 2;
+const MAX_POLL_ROUNDS: usize = 30;
+/// No owner's usage grows by more in one round.
+const MAX_GROWTH_BYTES_PER_ROUND: u64 = 25_000_000_000;
+/// A node polls at the shortest interval for this long after it has got a shard, because other owners may be new too.
+const NEW_SHARD_ROUNDS: usize = 10;
 /// The most sizes that wait for their shard's succession.
 const MAX_EARLY_SIZES: usize = 1024;
 /// Such a size is unverified. A valid proof holds one node of the tree.
@@ -46,6 +52,15 @@ pub(super) struct SizeReports {
     outgoing: Vec<Arc<ShardSize>>,
     /// Sent at the next tick too. The directory node may drop them, so they are also in `queue`.
     first_sizes: Vec<Arc<ShardSize>>,
+    /// The round in which `shards` last got an entry.
+    new_shard_round: usize,
+}
+
+#[derive(Default)]
+pub(super) struct UsagePoll {
+    next_round: usize,
+    /// The round of the last complete answer.
+    answered_round: Option<usize>,
 }
 
 /// After its start, a directory node copies its neighbours' sizes, until their checksums stop differing.
@@ -64,7 +79,10 @@ impl Gossip {
     /// Records the size of `shard` at the certified `head`, whose tree the ledger holds.
     pub(crate) fn report_shard_size(&mut self, context: &Context, shard: &Shard, head: &Arc<CertifiedHead>) {
         let counter = head.head.counter;
-        let state = self.reports.shards.entry(shard.id).or_default();
+        let state = self.reports.shards.entry(shard.id).or_insert_with(|| {
+            self.reports.new_shard_round = self.round;
+            ReportState { owner: Some(shard.descriptor.owner), ..ReportState::default() }
+        });
         // Directory nodes need the shard's term to select the excess evidence that they keep.
         let has_new_term = self.evidence.saturated_labs.contains(&shard.descriptor.owner)
             && state.reported_term.replace(counter.term) != Some(counter.term);
@@ -158,6 +176,7 @@ impl Gossip {
                     self.usage.insert(owner, byte_count);
                 }
             }
+            self.usage_poll.answered_round = is_complete.then_some(self.round);
             let bytes = encode(&self.usage);
             if context.ledger.get_metadata(METADATA_KEY) != Some(&bytes) && context.ledger.has_space(1) {
                 context.ledger.put_metadata(METADATA_KEY, bytes);
@@ -165,8 +184,8 @@ impl Gossip {
         }
     }
 
-    pub(super) fn answer_usage_request(&self, context: &mut Context, from: NodeId, checksum: u64) {
-        if from.lab == context.me.node.lab && checksum != compute_checksum(&self.usage) {
+    pub(super) fn answer_usage_request(&self, context: &mut Context, from: NodeId) {
+        if from.lab == context.me.node.lab {
             let (totals, is_complete) = (self.list_usage(), self.refill.is_finished);
             send_message(context, from, GossipMessage::Usage { totals, is_complete });
         }
@@ -195,11 +214,26 @@ impl Gossip {
         self.retry_early_sizes(context);
         self.sizes.save_changes(context);
         if !self.is_directory_node
-            && self.round.is_multiple_of(USAGE_POLL_ROUNDS)
+            && self.round >= self.usage_poll.next_round
+            && self.is_usage_outdated(context)
             && let Some(node) = self.select_directory_node(context)
         {
-            send_message(context, node, GossipMessage::UsageRequest(compute_checksum(&self.usage)));
+            self.usage_poll.next_round = self.round + MIN_POLL_ROUNDS;
+            send_message(context, node, GossipMessage::UsageRequest);
         }
+    }
+
+    fn is_usage_outdated(&self, context: &Context) -> bool {
+        let Some(answered_round) = self.usage_poll.answered_round else { return true };
+        let (age, lab) = (self.round + 1 - answered_round, context.me.node.lab);
+        let can_reach_quota = |owner: LabId| {
+            context.get_quota(&owner).saturating_sub(self.get_usage(&owner)) <= age as u64 * MAX_GROWTH_BYTES_PER_ROUND
+        };
+        // The lab's directory nodes together then get about two polls per round.
+        let node_count = context.membership.get_lab(&lab).map_or(0, |lab| lab.list_nodes().count());
+        age >= MAX_POLL_ROUNDS.min(node_count / 2)
+            || !self.reports.shards.is_empty() && self.round < self.reports.new_shard_round + NEW_SHARD_ROUNDS
+            || self.reports.shards.values().filter_map(|state| state.owner).chain([lab]).any(can_reach_quota)
     }
 
     /// Ignores the sizes that are close to the known ones. Every directory node would otherwise verify a new size
@@ -238,7 +272,7 @@ impl Gossip {
     /// Returns this lab's directory nodes in rotation, preferring those that are not known to be down.
     fn select_directory_node(&self, context: &Context) -> Option<NodeId> {
         let mut nodes = context.membership.list_directory_nodes(&context.me.node.lab);
-        let offset = (self.round / USAGE_POLL_ROUNDS).checked_rem(nodes.len())?;
+        let offset = (self.round / MIN_POLL_ROUNDS).checked_rem(nodes.len())?;
         nodes.rotate_left(offset);
         nodes.into_iter().min_by_key(|node| context.is_down(node))
     }
@@ -246,6 +280,7 @@ impl Gossip {
 
 #[derive(Default)]
 struct ReportState {
+    owner: Option<LabId>,
     reported_term: Option<Term>,
     counter: Option<Counter>,
     reported_bytes: Option<u64>,
