@@ -49,17 +49,22 @@ impl Gossip {
         let is_late = |(_, time): &(Evidence, Timestamp)| {
             time.saturating_sub(sample.first_held_at) > tolerance && is_penalty_running(context, *time)
         };
-        if self.round < self.time_queries.next_round || !self.evidence.get_item(&sample.id).is_some_and(is_late) {
+        if self.round < self.time_queries.next_round
+            || !self.evidence.get_item(&sample.id).is_some_and(is_late)
+        {
             return;
         }
         let times = self.list_fork_times().filter(|fork| is_penalty_running(context, fork.first_held_at));
         let times = Vec::from_iter(times);
         let queries = &mut self.time_queries;
         let mut previous = std::mem::take(&mut queries.earlier_times);
-        queries.earlier_times.extend(times.iter().map(|fork| (fork.id, previous.remove(&fork.id).unwrap_or_default())));
+        queries
+            .earlier_times
+            .extend(times.iter().map(|fork| (fork.id, previous.remove(&fork.id).unwrap_or_default())));
         let nodes = select_reporting_nodes(context, queries.attempt_count as usize);
         send_batches(context, nodes, &times, GossipMessage::ForkTimeRequest);
-        queries.next_round = self.round + MAX_QUERY_INTERVAL_ROUNDS.min(2usize.saturating_pow(queries.attempt_count));
+        queries.next_round =
+            self.round + MAX_QUERY_INTERVAL_ROUNDS.min(2usize.saturating_pow(queries.attempt_count));
         queries.attempt_count += 1;
     }
 
@@ -81,15 +86,22 @@ impl Gossip {
         // Per offender, the latest time that has been corrected.
         let mut recorded_times = BTreeMap::<LabId, Timestamp>::new();
         for ForkTime { id, first_held_at } in times {
-            let Some(confirmed_time) = self.time_queries.add_time(&id, from.lab, first_held_at) else { continue };
-            if let Some((evidence, time)) = self.evidence.get_item(&id).filter(|(_, time)| confirmed_time < *time) {
+            let Some(confirmed_time) = self.time_queries.add_time(&id, from.lab, first_held_at) else {
+                continue;
+            };
+            if let Some((evidence, time)) =
+                self.evidence.get_item(&id).filter(|(_, time)| confirmed_time < *time)
+            {
                 let recorded_time = recorded_times.entry(evidence.offender()).or_default();
                 *recorded_time = *time.max(recorded_time);
                 self.evidence.set_first_held_at(context, &id, confirmed_time);
             }
         }
         for (offender, recorded_time) in recorded_times {
-            let forks = self.evidence.iter().filter(|(item, _)| item.as_fork().is_some() && item.offender() == offender);
+            let forks = self
+                .evidence
+                .iter()
+                .filter(|(item, _)| item.as_fork().is_some() && item.offender() == offender);
             let corrected_time = forks.map(|(_, time)| time).fold(0, u64::max);
             self.penalties.correct_start(context, offender, recorded_time, corrected_time);
         }

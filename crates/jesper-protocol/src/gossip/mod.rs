@@ -96,7 +96,11 @@ impl Gossip {
         self.overlay.record_answer(&from);
         if matches!(
             message,
-            MembershipRequest(_) | ReservationRequest(_) | EvidenceRequest(_) | DirectoryRequest(_) | ForkTimeRequest(_)
+            MembershipRequest(_)
+                | ReservationRequest(_)
+                | EvidenceRequest(_)
+                | DirectoryRequest(_)
+                | ForkTimeRequest(_)
         ) && !self.admit_answer(from.lab)
         {
             return;

@@ -34,7 +34,9 @@ impl Gossip {
         if self.round.is_multiple_of(KEEPALIVE_ROUNDS) {
             recipients.extend(select_in_rotation(neighbours.iter(), self.round / KEEPALIVE_ROUNDS));
         }
-        if context.peers.clocks.needs_samples(self.round) || context.membership_check.needs_message(context.now) {
+        if context.peers.clocks.needs_samples(self.round)
+            || context.membership_check.needs_message(context.now)
+        {
             recipients.extend(self.select_foreign_contact(context, &neighbours));
         }
         for node in recipients {
@@ -51,7 +53,13 @@ impl Gossip {
         send_message(context, to, GossipMessage::Summary { checksums, sent_at, is_reply, fork_time });
     }
 
-    pub(super) fn handle_summary(&mut self, context: &mut Context, from: NodeId, remote: Checksums, is_reply: bool) {
+    pub(super) fn handle_summary(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        remote: Checksums,
+        is_reply: bool,
+    ) {
         let local = self.compute_checksums(context, &from);
         if !is_reply {
             self.send_summary(context, from, true);

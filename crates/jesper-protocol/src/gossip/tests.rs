@@ -238,7 +238,8 @@ fn two_labs_cannot_shorten_a_penalty() {
     let false_time = ForkTime { id: fork.compute_id(), first_held_at: 0 };
     let (gossip, context) = &network.nodes[&target];
     let checksums = gossip.compute_checksums(context, &target);
-    let summary = GossipMessage::Summary { checksums, sent_at: now, is_reply: true, fork_time: Some(false_time) };
+    let summary =
+        GossipMessage::Summary { checksums, sent_at: now, is_reply: true, fork_time: Some(false_time) };
     for (lab_index, node_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         let liar = network.pool.labs[lab_index].get_node(node_index);
         network.deliver_message(liar, target, summary.clone());
@@ -247,7 +248,7 @@ fn two_labs_cannot_shorten_a_penalty() {
     let is_query = |output: &Output| {
         matches!(output, Output::Send(_, PeerMessage::Gossip(GossipMessage::ForkTimeRequest(_))))
     };
-    assert_eq!(network.nodes[&target].1.outputs.iter().filter(|output| is_query(output)).count(), 5);
+    assert_eq!(network.nodes[&target].1.outbox.outputs.iter().filter(|output| is_query(output)).count(), 5);
     network.run_for(5 * SECOND);
     assert_eq!(network.count_nodes(|gossip, context| !gossip.list_penalized_labs(context).is_empty()), 12);
 }
@@ -400,17 +401,45 @@ fn a_restarted_directory_node_does_not_forward_the_sizes_that_it_copies() {
 }
 
 #[test]
-fn idle_node_sends_at_most_three_messages_a_second_at_any_pool_size() {
-    for node_counts in [[2; 6].as_slice(), &[10; 12]] {
+fn idle_node_sends_a_message_every_few_seconds_at_any_pool_size() {
+    for node_counts in [[2; 6].as_slice(), &[2; 30], &[40; 6]] {
         let mut network = Network::new(node_counts);
-        network.run_for(2 * SECOND);
+        network.run_for(20 * SECOND);
         network.message_count = 0;
-        network.run_for(10 * SECOND);
-        assert!(
-            (10..=30).contains(&(network.message_count / network.nodes.len())),
-            "{} messages",
-            network.message_count
-        );
+        network.run_for(60 * SECOND);
+        let message_count = network.message_count / network.nodes.len();
+        assert!((6..=24).contains(&message_count), "{message_count} messages per node of {node_counts:?}");
+    }
+}
+
+#[test]
+fn node_that_has_missed_a_flood_catches_up_long_before_the_next_keepalive() {
+    let mut network = Network::new(&[4; 8]);
+    network.run_for(18 * SECOND);
+    for fork_count in 1..=4 {
+        network.isolated = [network.pool.labs[fork_count].get_node(3)].into();
+        network.inject_message(GossipMessage::Evidence(vec![network.create_fork(fork_count as u64, [1, 2])]));
+        network.run_for(SECOND);
+        assert_eq!(network.count_nodes(|gossip, _| gossip.list_evidence().count() == fork_count), 31);
+        network.isolated.clear();
+        network.run_for(4 * SECOND);
+        assert_eq!(network.count_nodes(|gossip, _| gossip.list_evidence().count() == fork_count), 32);
+    }
+}
+
+#[test]
+fn large_lab_follows_the_usage_closely_only_near_the_quota() {
+    let mut network = Network::new(&[40, 1, 1, 1, 1, 1]);
+    let (descriptor, quota) = (network.get_first_descriptor(), network.pool.membership.get_storage_quota(0));
+    network.run_for(4 * SECOND);
+    for (sequence, byte_count, prompt_count) in [(1, 1000, 8), (2, quota - 1000, 8), (3, quota, 45)] {
+        let size = network.create_size(&descriptor, sequence, byte_count);
+        network.inject_message(GossipMessage::Sizes(vec![size.into()]));
+        let has_usage = |gossip: &Gossip, _: &Context| gossip.get_usage(&descriptor.owner) == byte_count;
+        network.run_for(4 * SECOND);
+        assert_eq!(network.count_nodes(has_usage), prompt_count);
+        network.run_for(16 * SECOND);
+        assert_eq!(network.count_nodes(has_usage), 45);
     }
 }
 

@@ -227,7 +227,8 @@ impl Gossip {
         let Some(answered_round) = self.usage_poll.answered_round else { return true };
         let (age, lab) = (self.round + 1 - answered_round, context.me.node.lab);
         let can_reach_quota = |owner: LabId| {
-            context.get_quota(&owner).saturating_sub(self.get_usage(&owner)) <= age as u64 * MAX_GROWTH_BYTES_PER_ROUND
+            context.get_quota(&owner).saturating_sub(self.get_usage(&owner))
+                <= age as u64 * MAX_GROWTH_BYTES_PER_ROUND
         };
         // The lab's directory nodes together then get about two polls per round.
         let node_count = context.membership.get_lab(&lab).map_or(0, |lab| lab.list_nodes().count());
