@@ -8,20 +8,17 @@ use jesper_types::{
     wire::*,
     *,
 };
-use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Core, invitations::Invitations};
 use crate::{
     MILLISECOND, SECOND,
     gossip::GossipMessage,
-    liveness::Urgency,
     message::{LineageRequest, PeerMessage},
     shard::LocalShard,
 };
 
 const LINEAGE_REQUEST_INTERVAL: u64 = 300 * MILLISECOND;
 const MAX_LINEAGE_REQUESTS_PER_LAB: usize = 256;
-const BACKGROUND_PROBE_INTERVAL: u64 = 2 * SECOND;
 const RETIREMENT_NOTICE_INTERVAL: u64 = SECOND;
 const SEAL_REQUEST_TIMEOUT: u64 = 10 * SECOND;
 
@@ -34,7 +31,6 @@ pub(super) struct Lifecycle {
     pub invitations: Invitations,
     seal_requests: Vec<SealRequest>,
     retirement_notice_times: BTreeMap<NodeId, Timestamp>,
-    probed_at: Timestamp,
     has_new_forced_seal: bool,
 }
 
@@ -191,9 +187,6 @@ impl Core {
         }
         self.assign_roles(&shards);
         self.review_assigned_groups();
-        if self.context.poll_interval(&mut self.lifecycle.probed_at, BACKGROUND_PROBE_INTERVAL) {
-            self.probe_random_peers();
-        }
     }
 
     /// Returns the nodes of this node's lab that are not retired.
@@ -290,22 +283,6 @@ impl Core {
             }
             self.dirty.insert(shard.id);
             self.shards.insert(shard.id, local);
-        }
-    }
-
-    /// Finds failed nodes of idle shards, at a constant cost per node.
-    fn probe_random_peers(&mut self) {
-        let lab_nodes = self.list_lab_nodes();
-        let context = &mut self.context;
-        let replicas = self
-            .shards
-            .values()
-            .choose(&mut context.rng)
-            .map_or_else(Vec::new, |local| local.list_peers(context));
-        for (nodes, urgency) in [(lab_nodes, Urgency::Background), (replicas, Urgency::Awaited)] {
-            if let Some(&node) = nodes.choose(&mut context.rng) {
-                context.probe_node_with_urgency(node, urgency);
-            }
         }
     }
 }

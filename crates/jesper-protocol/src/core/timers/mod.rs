@@ -1,5 +1,7 @@
 //! Runs the periodic work of the node and of its shards.
 
+mod background_probes;
+
 use jesper_types::Timestamp;
 
 use super::Core;
@@ -24,6 +26,7 @@ pub(super) struct Timers {
     shards_ticked_at: Timestamp,
     settled_at: Timestamp,
     memory_released_at: Timestamp,
+    background_probes: background_probes::BackgroundProbes,
 }
 
 impl Timers {
@@ -118,5 +121,6 @@ impl Core {
         });
         shards.into_iter().for_each(|local| local.handle_tick(context, &mut self.gossip));
         self.review_shards();
+        self.send_background_probes();
     }
 }

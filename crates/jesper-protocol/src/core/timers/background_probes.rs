@@ -1,0 +1,49 @@
+//! Finds the failed nodes of idle shards, at a constant cost per node.
+
+use jesper_types::Timestamp;
+use rand::{Rng, seq::IteratorRandom};
+
+use super::Core;
+use crate::{MILLISECOND, SECOND, liveness::Urgency};
+
+const LAB_PROBE_INTERVAL: u64 = 4 * SECOND;
+const REPLICA_PROBE_INTERVAL: u64 = 2 * SECOND;
+/// A replica is probed after a silence of `repair_grace_ms` divided by this. Audits end most silences earlier.
+const SILENCE_DIVISOR: u64 = 40;
+const MAX_SILENCE: u64 = 15 * SECOND;
+
+#[derive(Default)]
+pub(super) struct BackgroundProbes {
+    lab_probed_at: Timestamp,
+    /// Starts at a random value, so that a lab's nodes do not all probe the same one.
+    lab_probe_index: Option<usize>,
+    replica_probed_at: Timestamp,
+}
+
+impl Core {
+    pub(super) fn send_background_probes(&mut self) {
+        let (context, probes) = (&mut self.context, &mut self.timers.background_probes);
+        if context.poll_interval(&mut probes.lab_probed_at, LAB_PROBE_INTERVAL) {
+            let mut nodes = context.membership.list_lab_nodes(&context.me.node.lab);
+            nodes.retain(|node| *node != context.me.node);
+            let index = probes.lab_probe_index.get_or_insert_with(|| context.rng.random::<u16>().into());
+            *index += 1;
+            if let Some(index) = index.checked_rem(nodes.len()) {
+                context.probe_node_with_urgency(nodes[index], Urgency::Background);
+            }
+        }
+        if context.poll_interval(&mut probes.replica_probed_at, REPLICA_PROBE_INTERVAL)
+            && let Some(local) = self.shards.values().choose(&mut context.rng)
+        {
+            let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
+            let peers = local.list_peers(context).into_iter().filter(|node| !context.is_down(node));
+            let contacts =
+                peers.map(|node| (context.peers.liveness.get_last_contact(&node).unwrap_or(0), node));
+            if let Some((contact, node)) = contacts.min()
+                && context.has_elapsed(contact, MAX_SILENCE.min(grace_period / SILENCE_DIVISOR))
+            {
+                context.probe_node(node);
+            }
+        }
+    }
+}
