@@ -42,6 +42,11 @@ impl DiskStalls {
         }
     }
 
+    /// Counts a time without ticks, in which no sync was pending for long.
+    pub fn add_idle_time(&mut self, duration: u64) {
+        self.longest_sync.1 += duration;
+    }
+
     pub fn pending_sync_duration(&self) -> u64 {
         self.pending_sync_duration
     }

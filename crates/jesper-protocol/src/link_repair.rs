@@ -41,6 +41,10 @@ struct Search {
 }
 
 impl LinkRepair {
+    pub fn is_running(&self) -> bool {
+        self.turn.is_some()
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
         self.searches.retain(|_, searches| {
             searches.last().is_some_and(|search| !context.has_elapsed(search.used_at, SEARCH_LIFETIME))

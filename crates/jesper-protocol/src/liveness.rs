@@ -130,6 +130,19 @@ impl Liveness {
         requests.1.insert(shard)
     }
 
+    /// Returns whether a probe has neither been answered nor timed out.
+    pub fn has_pending_probe(&self) -> bool {
+        self.probes.values().any(|probe| probe.down_since.is_none())
+    }
+
+    /// Counts `tick_count` ticks that have not run towards the next ping of each down peer.
+    pub fn skip_ticks(&mut self, tick_count: u64) {
+        for probe in self.probes.values_mut().filter(|probe| probe.down_since.is_some()) {
+            let skipped = (1..=tick_count).take_while(|offset| !is_ping_due(probe.tick_count + offset));
+            probe.tick_count += skipped.count() as u64;
+        }
+    }
+
     /// Returns the peers to ping again. A down node of another lab is pinged only while its state is in use, so
     /// its former peers do not all reconnect when it restarts.
     pub fn handle_tick(&mut self, now: Timestamp) -> Vec<NodeId> {
@@ -142,9 +155,7 @@ impl Liveness {
                 probe.down_since = Some(now);
                 self.generation += u64::from(node.lab == self.own_lab);
             }
-            if probe.tick_count > 1
-                && (probe.tick_count.is_power_of_two() || probe.tick_count % MAX_PING_INTERVAL_TICKS == 0)
-            {
+            if is_ping_due(probe.tick_count) {
                 if probe.is_observed.take() || probe.down_since.is_none() || node.lab == self.own_lab {
                     targets.push(*node);
                 } else {
@@ -155,6 +166,10 @@ impl Liveness {
         }
         targets
     }
+}
+
+fn is_ping_due(tick_count: u64) -> bool {
+    tick_count > 1 && (tick_count.is_power_of_two() || tick_count.is_multiple_of(MAX_PING_INTERVAL_TICKS))
 }
 
 #[cfg(test)]

@@ -104,6 +104,16 @@ impl PeerLatencies {
         self.disk_stall = stall;
     }
 
+    /// Excludes `duration` from the gap before the next tick, because the node has slept on purpose.
+    pub fn add_idle_time(&mut self, duration: u64) {
+        self.ticked_at = self.ticked_at.map(|time| time + duration);
+    }
+
+    /// Returns whether the share of time for which `own_node` stalls is being measured, which needs every tick.
+    pub fn has_recent_stall(&self, own_node: &NodeId) -> bool {
+        self.nodes.get(own_node).is_some_and(|node| node.windows.iter().any(|window| window.slow_count > 0))
+    }
+
     pub fn handle_tick(&mut self, own_node: NodeId, membership: &Membership, now: Timestamp) {
         let gap = self.ticked_at.replace(now).map_or(0, |time| now.saturating_sub(time)).min(WINDOW_LENGTH);
         let has_stalled = gap > ALWAYS_SLOW_LATENCY;

@@ -33,6 +33,10 @@ impl TransferBudget {
         self.get_debt(lab) < self.bytes_per_tick
     }
 
+    pub fn has_debt(&self) -> bool {
+        !self.debts.is_empty()
+    }
+
     pub fn record_page(&mut self, lab: LabId, byte_count: usize, missing_copy_count: usize) {
         let debt = self.debts.entry(lab).or_default();
         debt.byte_count += byte_count as u64;

@@ -113,6 +113,11 @@ impl Challenge {
 }
 
 impl Auditor {
+    /// Returns whether one tick per second is too few.
+    pub fn awaits_tick(&self, context: &Context) -> bool {
+        self.spot_checks.is_running() || context.membership.limits().audit_interval_ms * MILLISECOND < SECOND
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
         let now = context.now;
         context

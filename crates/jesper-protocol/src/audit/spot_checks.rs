@@ -95,6 +95,10 @@ impl SpotChecks {
         self.get_state(local, peer).sample = Some(sample);
     }
 
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
     /// Returns a replica that has missed too many checks, with its shard and a record of the last one.
     pub fn handle_tick<'a>(
         &mut self,

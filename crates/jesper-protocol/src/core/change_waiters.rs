@@ -45,6 +45,10 @@ impl ChangeWaiters {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
         self.0.retain(|_, waiters| {
             waiters.retain_mut(|waiter| {

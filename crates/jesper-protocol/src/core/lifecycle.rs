@@ -144,6 +144,16 @@ impl Core {
         }
     }
 
+    /// Returns whether [`Self::review_shards`] has roles to assign or requests to expire.
+    pub(super) fn is_review_due(&self) -> bool {
+        let is_current = |(membership, generation): &(Arc<Membership>, u64)| {
+            Arc::ptr_eq(membership, &self.context.membership)
+                && *generation == self.context.peers.liveness.generation
+        };
+        !self.lifecycle.reviewed.as_ref().is_some_and(is_current)
+            || !self.lifecycle.lineage_requests.is_empty()
+    }
+
     pub(super) fn review_shards(&mut self) {
         self.context.announce_second_seals();
         let context = &mut self.context;

@@ -212,7 +212,7 @@ pub(super) fn select_reporting_nodes(context: &Context, attempt: usize) -> BTree
 /// The state of the membership when its changes were last forwarded.
 #[derive(Default)]
 pub(super) struct ForwardedMembership {
-    generation: u64,
+    pub generation: u64,
     pub digest: MembershipDigest,
     pub checksum: u64,
 }

@@ -172,6 +172,15 @@ impl Gossip {
         }
     }
 
+    /// Returns whether [`Self::handle_tick`] has something to send before the next round.
+    pub(crate) fn awaits_tick(&self, context: &Context) -> bool {
+        !self.unsent_successions.is_empty()
+            || !self.changed_sizes.is_empty()
+            || self.reports.has_unsent_sizes()
+            || self.forwarded.generation != context.membership.generation()
+            || self.is_recovering_reservations()
+    }
+
     /// Returns the sum of the last reported sizes of the owner's shards.
     pub(crate) fn get_usage(&self, owner: &LabId) -> u64 {
         self.usage.get(owner).copied().unwrap_or(0)

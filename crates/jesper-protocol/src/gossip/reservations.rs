@@ -47,9 +47,15 @@ impl Gossip {
         self.reservation_recovery.poll_completion(context)
     }
 
+    pub(super) fn is_recovering_reservations(&self) -> bool {
+        let recovery = &self.reservation_recovery;
+        (self.is_directory_node || recovery.is_requested) && !recovery.is_complete
+    }
+
     pub(super) fn request_reservations(&mut self, context: &mut Context) {
+        let is_recovering = self.is_recovering_reservations();
         let recovery = &mut self.reservation_recovery;
-        if (self.is_directory_node || recovery.is_requested)
+        if is_recovering
             && context.poll_interval(&mut recovery.requested_at, REQUEST_INTERVAL)
             && !recovery.poll_completion(context)
         {

@@ -308,6 +308,10 @@ impl TableRefill {
 }
 
 impl SizeReports {
+    pub fn has_unsent_sizes(&self) -> bool {
+        !self.outgoing.is_empty() || !self.first_sizes.is_empty()
+    }
+
     fn release_small_reports(&mut self, node_count: usize) {
         self.credit = self.credit.min(node_count) + POOL_SMALL_REPORTS_PER_ROUND;
         while self.credit >= node_count

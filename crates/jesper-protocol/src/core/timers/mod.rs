@@ -1,4 +1,7 @@
 //! Runs the periodic work of the node and of its shards.
+//!
+//! A wake-up finds cold caches, and costs far more than the work. The node therefore ticks every [`TICK_INTERVAL`] only
+//! while a state machine awaits that, and otherwise when the timers of all shards are due.
 
 mod background_probes;
 
@@ -23,6 +26,10 @@ pub(super) struct Timers {
     pub active_at: Timestamp,
     ticked_at: Timestamp,
     deadline: Timestamp,
+    /// The time of the next short tick, for as long as one is awaited.
+    awaited_at: Option<Timestamp>,
+    /// Whether the last tick has left work for the next one, or a shard has been active since then.
+    has_unfinished_work: bool,
     shards_ticked_at: Timestamp,
     settled_at: Timestamp,
     memory_released_at: Timestamp,
@@ -53,7 +60,10 @@ impl Core {
         }
         let is_due = now >= self.timers.deadline;
         if is_due {
-            self.timers.ticked_at = now;
+            let interval =
+                self.timers.deadline.saturating_sub(std::mem::replace(&mut self.timers.ticked_at, now));
+            self.record_skipped_time(interval.saturating_sub(TICK_INTERVAL));
+            self.timers.awaited_at = None;
             self.handle_tick();
         }
         is_due
@@ -61,7 +71,51 @@ impl Core {
 
     /// Call it at the end of a flush, while `dirty` still lists the shards that it has advanced.
     pub(super) fn schedule_tick(&mut self) {
-        self.timers.deadline = self.timers.ticked_at + TICK_INTERVAL;
+        let context = &self.context;
+        let is_active = |id| self.shards.get(id).is_some_and(|local| !local.is_quiescent_replica(context));
+        if !self.timers.has_unfinished_work && !self.is_idle() {
+            self.timers.has_unfinished_work = self.dirty.iter().any(is_active);
+        }
+        let (is_awaited, shard_interval) = (self.is_tick_awaited(), self.get_shard_tick_interval());
+        let timers = &mut self.timers;
+        let next_tick_at =
+            timers.ticked_at + (context.now - timers.ticked_at + 1).next_multiple_of(TICK_INTERVAL);
+        timers.awaited_at = is_awaited.then(|| timers.awaited_at.unwrap_or(next_tick_at));
+        timers.deadline =
+            timers.awaited_at.unwrap_or(next_tick_at.max(timers.shards_ticked_at + shard_interval));
+    }
+
+    /// Returns whether some state needs a tick within [`TICK_INTERVAL`]. Any other waits at most [`IDLE_TICK_INTERVAL`].
+    fn is_tick_awaited(&self) -> bool {
+        let context = &self.context;
+        self.timers.has_unfinished_work
+            || context.is_stopping
+            || !context.has_lease()
+            || context.ledger.durable_position() < context.ledger.appended_position()
+            || context.peers.liveness.has_pending_probe()
+            || context.peers.latencies.has_recent_stall(&context.me.node)
+            || context.budgets.transfer.has_debt()
+            || context.unlogged_heads.iter().next().is_some()
+            || self.is_review_due()
+            || self.gossip.awaits_tick(context)
+            || self.auditor.awaits_tick(context)
+            || !self.change_waiters.is_empty()
+    }
+
+    /// Advances the timers that count ticks by the `duration` for which the node has slept on purpose.
+    fn record_skipped_time(&mut self, duration: u64) {
+        let peers = &mut self.context.peers;
+        peers.liveness.skip_ticks(duration / TICK_INTERVAL);
+        peers.disk_stalls.add_idle_time(duration);
+        peers.latencies.add_idle_time(duration);
+    }
+
+    fn is_idle(&self) -> bool {
+        self.context.has_elapsed(self.timers.active_at, IDLE_TIMEOUT)
+    }
+
+    fn get_shard_tick_interval(&self) -> u64 {
+        if self.is_idle() { IDLE_TICK_INTERVAL } else { QUIESCENT_TICK_INTERVAL }
     }
 
     fn handle_tick(&mut self) {
@@ -69,6 +123,7 @@ impl Core {
         if self.context.membership.get_member(&self.context.me.node) > self.context.me {
             self.take_new_incarnation(0);
         }
+        let (is_idle, shard_interval) = (self.is_idle(), self.get_shard_tick_interval());
         let context = &mut self.context;
         for node in context.peers.liveness.handle_tick(context.now) {
             if !context.membership.is_retired(&node) {
@@ -82,7 +137,9 @@ impl Core {
             ledger.appended_position(),
         );
         context.peers.disk_stalls.remove_recovered_peers(&context.peers.liveness);
+        let output_count = context.outbox.outputs.len();
         context.renew_lease();
+        let is_renewing_lease = context.outbox.outputs.len() > output_count;
         let budget = context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL);
         context.budgets.transfer.handle_tick(budget);
         context.tiers.penalized_labs = self.gossip.list_penalized_labs(context);
@@ -97,20 +154,21 @@ impl Core {
         self.auditor.handle_tick(context, &self.shards);
         self.link_repair.handle_tick(context, &self.shards);
         self.damaged_store.handle_tick(context, &self.gossip, &mut self.shards);
+        self.timers.has_unfinished_work = is_renewing_lease
+            || self.link_repair.is_running()
+            || !context.ledger.list_quarantined_data().is_empty();
         self.balancer.handle_tick(context, &self.gossip, &mut self.shards);
         if context.poll_interval(&mut self.timers.settled_at, SETTLE_POLL_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
             LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());
         }
-        let is_idle = context.has_elapsed(self.timers.active_at, IDLE_TIMEOUT);
         if is_idle && context.poll_interval(&mut self.timers.memory_released_at, MEMORY_RELEASE_INTERVAL) {
             self.inbox.shrink_to_fit();
             context.outbox.outputs.shrink_to_fit();
             context.verifier.clear_caches();
             context.ledger.shrink_write_buffers();
         }
-        let interval = if is_idle { IDLE_TICK_INTERVAL } else { QUIESCENT_TICK_INTERVAL };
-        let ticks_all_shards = context.poll_interval(&mut self.timers.shards_ticked_at, interval);
+        let ticks_all_shards = context.poll_interval(&mut self.timers.shards_ticked_at, shard_interval);
         let is_due =
             |local: &&mut LocalShard| ticks_all_shards || !is_idle && !local.is_quiescent_replica(context);
         let mut shards = Vec::from_iter(self.shards.values_mut().filter(is_due));
