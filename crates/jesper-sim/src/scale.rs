@@ -152,6 +152,8 @@ impl Simulation {
                 let commit = self.create_future_commit(target, 0);
                 self.submit_request(target.node, Request::Deliver(commit));
             }
+            // A node refuses the requests of one flush that exceed their lab's share.
+            self.run_for(MILLISECOND)?;
         }
         let fork_count = max_count.min(targets.len());
         self.wait_until(100 * MILLISECOND, EVIDENCE_TIMEOUT, |simulation| {
