@@ -1,5 +1,7 @@
 //! Quick seeded runs. `docs/testing.md` describes the long ones.
 
+mod traffic;
+
 use jesper_sim::{OPEN_BUG_SCENARIOS, Options, Property, SCENARIOS, Statistics, Violation, run_seed};
 use jesper_types::fault_injection::Rule;
 use rayon::prelude::*;
