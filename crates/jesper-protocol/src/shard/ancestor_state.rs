@@ -151,16 +151,18 @@ impl LocalShard {
 
     /// Returns whether every replica whose receipt certifies the base is permanently removed.
     pub(super) fn are_base_holders_removed(&self, context: &Context) -> bool {
-        let Some((creation, predecessors)) =
-            self.shard.creation.as_ref().zip(find_predecessors(context, &self.shard))
-        else {
-            return false;
-        };
-        let receipts = creation.certificate.certified.receipts.iter();
-        receipts
-            .filter_map(|receipt| predecessors.get(usize::from(receipt.member_index)))
-            .all(|holder| is_permanently_removed(context, holder))
+        let holders = self.base_holders.as_ref();
+        holders.is_some_and(|holders| holders.iter().all(|holder| is_permanently_removed(context, holder)))
     }
+}
+
+/// Returns the replicas whose receipts certify the base of `shard`, if it has one.
+pub(super) fn list_base_holders(context: &Context, shard: &Shard) -> Option<Vec<Member>> {
+    let (creation, predecessors) = shard.creation.as_ref().zip(find_predecessors(context, shard))?;
+    let receipts = creation.certificate.certified.receipts.iter();
+    Some(
+        receipts.filter_map(|receipt| predecessors.get(usize::from(receipt.member_index)).copied()).collect(),
+    )
 }
 
 fn precedes_across_terms(head: &Head, later: &Head) -> bool {

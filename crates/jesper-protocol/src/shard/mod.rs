@@ -78,6 +78,8 @@ pub(crate) struct LocalShard {
     pub shard: Arc<Shard>,
     /// The ledger position from which a restart finds this shard, and its base if it has that.
     base_position: u64,
+    /// Timers consult these, and the parent's descriptor is in a spill file.
+    base_holders: Option<Vec<Member>>,
     opened_at: Timestamp,
     /// Per lab, the moves in the lineage that delay the next one.
     move_counts: std::cell::OnceCell<std::collections::BTreeMap<LabId, usize>>,
@@ -116,6 +118,7 @@ impl LocalShard {
         }
         let mut local = Self {
             base_position: context.ledger.appended_position(),
+            base_holders: ancestor_state::list_base_holders(context, &shard),
             opened_at: context.now,
             move_counts: Default::default(),
             promise_state: PromiseState::load(context, &shard),

@@ -61,6 +61,9 @@ impl LocalShard {
     }
 
     pub(super) fn tick_resume_requests(&mut self, context: &mut Context) {
+        if self.resume_requests.0.is_empty() && self.unconfirmed_resume_requests.0.is_empty() {
+            return;
+        }
         self.confirm_resume_requests(context);
         let lists = [&mut self.resume_requests, &mut self.unconfirmed_resume_requests];
         let expired = lists
