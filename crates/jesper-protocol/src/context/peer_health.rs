@@ -4,10 +4,15 @@ use std::collections::BTreeMap;
 
 use jesper_types::{LabId, NodeId, ShardId, Timestamp, status::Suspicion};
 
+use super::Context;
 use crate::{
-    clocks::PeerClocks, disk_stalls::DiskStalls, liveness::Liveness, peer_latency::PeerLatencies,
-    withheld_values::WithheldValues,
+    MILLISECOND, SECOND, clocks::PeerClocks, disk_stalls::DiskStalls, liveness::Liveness,
+    peer_latency::PeerLatencies, withheld_values::WithheldValues,
 };
+
+/// A peer that no work waits for is probed after a silence of `repair_grace_ms` divided by this.
+const SILENCE_DIVISOR: u64 = 40;
+const MAX_SILENCE: u64 = 15 * SECOND;
 
 pub(crate) struct PeerHealth {
     pub liveness: Liveness,
@@ -42,5 +47,17 @@ impl PeerHealth {
     /// Returns since when `node` has been unable to store a copy, because it is down or its disk is stalled.
     pub fn get_failed_since(&self, node: &NodeId) -> Option<Timestamp> {
         self.disk_stalls.get_stalled_since(node).or(self.liveness.get_down_since(node))
+    }
+}
+
+impl Context {
+    /// Checks whether `node` answers, but only as often as the repair of its shards needs.
+    pub fn probe_silent_node(&mut self, node: NodeId) {
+        let silence =
+            MAX_SILENCE.min(self.membership.limits().repair_grace_ms * MILLISECOND / SILENCE_DIVISOR);
+        let contact = self.peers.liveness.get_last_contact(&node);
+        if !self.is_down(&node) && contact.is_none_or(|time| self.has_elapsed(time, silence)) {
+            self.probe_node(node);
+        }
     }
 }

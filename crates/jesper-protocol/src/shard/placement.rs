@@ -159,7 +159,7 @@ impl LocalShard {
         let Descriptor { owner, slot, .. } = self.descriptor();
         let is_skipped = |node: &NodeId| node.lab != replica.lab || *node == replica;
         for node in context.membership.list_replica_candidates(owner, *slot, &is_skipped).concat() {
-            context.probe_node(node);
+            context.probe_silent_node(node);
         }
     }
 

@@ -4,13 +4,10 @@ use jesper_types::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
 
 use super::Core;
-use crate::{MILLISECOND, SECOND, liveness::Urgency};
+use crate::{SECOND, liveness::Urgency};
 
 const LAB_PROBE_INTERVAL: u64 = 4 * SECOND;
 const REPLICA_PROBE_INTERVAL: u64 = 2 * SECOND;
-/// A replica is probed after a silence of `repair_grace_ms` divided by this. Audits end most silences earlier.
-const SILENCE_DIVISOR: u64 = 40;
-const MAX_SILENCE: u64 = 15 * SECOND;
 
 #[derive(Default)]
 pub(super) struct BackgroundProbes {
@@ -35,14 +32,9 @@ impl Core {
         if context.poll_interval(&mut probes.replica_probed_at, REPLICA_PROBE_INTERVAL)
             && let Some(local) = self.shards.values().choose(&mut context.rng)
         {
-            let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
             let peers = local.list_peers(context).into_iter().filter(|node| !context.is_down(node));
-            let contacts =
-                peers.map(|node| (context.peers.liveness.get_last_contact(&node).unwrap_or(0), node));
-            if let Some((contact, node)) = contacts.min()
-                && context.has_elapsed(contact, MAX_SILENCE.min(grace_period / SILENCE_DIVISOR))
-            {
-                context.probe_node(node);
+            if let Some(node) = peers.min_by_key(|node| context.peers.liveness.get_last_contact(node)) {
+                context.probe_silent_node(node);
             }
         }
     }
