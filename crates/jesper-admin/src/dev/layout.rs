@@ -31,13 +31,15 @@ pub struct DevLayout {
     pub node_options: NodeOptions,
     /// `None` puts all nodes on free loopback ports.
     pub hosts: Option<DevHosts>,
+    /// How many consecutive hosts each lab has. If it is empty, all hosts get equally many nodes.
+    pub host_counts: Vec<usize>,
     /// Holds the data directories, which are otherwise inside the node directories.
     pub data_root: Option<PathBuf>,
     /// Derives all keys from this secret, so that each host can create the same pool by itself.
     pub seed: Option<String>,
 }
 
-/// Spreads the nodes evenly over hosts, in lab order.
+/// The hosts over which the nodes are spread, in lab order.
 #[derive(Clone, Debug)]
 pub struct DevHosts {
     pub names: Vec<String>,
@@ -61,6 +63,7 @@ impl DevLayout {
             settings: PoolSettings::default(),
             node_options: NodeOptions { jobs, ..NodeOptions::default() },
             hosts: None,
+            host_counts: Vec::new(),
             data_root: None,
             seed: None,
         }
@@ -161,9 +164,26 @@ impl DevLayout {
                 "the host list is empty or does not contain the local host".into(),
             ));
         }
-        let assign_address = |node_index: usize| {
-            let host_index = node_index * hosts.names.len() / node_count;
-            let index_on_host = node_index - (host_index * node_count).div_ceil(hosts.names.len());
+        let host_sum = self.host_counts.iter().sum::<usize>();
+        let partitions = match &self.host_counts[..] {
+            [] => vec![(node_count, hosts.names.len())],
+            counts
+                if counts.len() == self.node_counts.len()
+                    && host_sum == hosts.names.len()
+                    && !counts.contains(&0) =>
+            {
+                Vec::from_iter(self.node_counts.iter().copied().zip(counts.iter().copied()))
+            }
+            counts => {
+                return Err(AdminError::InvalidLayout(format!(
+                    "{} labs have {host_sum} hosts; expected {} positive counts with the sum {}",
+                    counts.len(),
+                    self.node_counts.len(),
+                    hosts.names.len()
+                )));
+            }
+        };
+        let assign_address = |(host_index, index_on_host): (usize, usize)| {
             let host = &hosts.names[host_index];
             let address = format!("{host}:{}", usize::from(hosts.base_port) + PORTS_PER_NODE * index_on_host);
             parse_address(&address)?;
@@ -173,8 +193,21 @@ impl DevLayout {
                 is_local: hosts.local_host.as_ref().is_none_or(|local| local == host),
             })
         };
-        (0..node_count).map(assign_address).collect()
+        spread_nodes(&partitions).into_iter().map(assign_address).collect()
     }
+}
+
+/// Spreads the nodes of each `(node_count, host_count)` evenly over its own hosts. Returns each node's host, and its index there.
+fn spread_nodes(partitions: &[(usize, usize)]) -> Vec<(usize, usize)> {
+    let (mut positions, mut first_host) = (Vec::new(), 0);
+    for &(node_count, host_count) in partitions {
+        positions.extend((0..node_count).map(|node_index| {
+            let host_index = node_index * host_count / node_count;
+            (first_host + host_index, node_index - (host_index * node_count).div_ceil(host_count))
+        }));
+        first_host += host_count;
+    }
+    positions
 }
 
 /// Returns `lab_count` sizes, spread evenly from `max_nodes` down to `min_nodes`.
@@ -217,4 +250,12 @@ fn map_in_parallel<T: Send, R: Send>(
         let threads: Vec<_> = items.map(|item| scope.spawn(|| function(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("the thread does not panic")).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn each_partition_keeps_to_its_own_hosts() {
+        assert_eq!(super::spread_nodes(&[(3, 2), (2, 1)]), [(0, 0), (0, 1), (1, 0), (2, 0), (2, 1)]);
+    }
 }

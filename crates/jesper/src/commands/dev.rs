@@ -86,6 +86,9 @@ struct LayoutArguments {
     /// Spread the nodes over these hosts instead of loopback
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// How many of the hosts each lab has, in order [default: equally many nodes on each host]
+    #[arg(long, value_name = "COUNT,...", value_delimiter = ',', requires = "hosts")]
+    hosts_per_lab: Vec<usize>,
     /// Create and start only the nodes of this host
     #[arg(long, value_name = "HOST", requires_all = ["hosts", "seed"])]
     local_host: Option<String>,
@@ -162,6 +165,7 @@ impl LayoutArguments {
         layout.node_options.jobs.slots = self.job_slots.or(layout.node_options.jobs.slots);
         layout.node_options.disk_limit_bytes = self.disk_limit;
         layout.data_root = self.data_root.as_deref().map(std::path::absolute).transpose()?;
+        layout.host_counts.clone_from(&self.hosts_per_lab);
         layout.seed.clone_from(&self.seed);
         layout.hosts = (!self.hosts.is_empty()).then(|| DevHosts {
             names: self.hosts.clone(),
