@@ -1,23 +1,43 @@
-//! The commit clock of one replica group on its writer. All of the group's shards commit at a tick, so each replica
-//! gets one packet, verifies one signature, syncs once and answers with one packet.
+//! Decides when a node commits its small writes. All of its shards commit at one *tick*, so the node signs and syncs once,
+//! and each replica gets one packet, verifies one signature, syncs once and answers with one packet.
 //!
-//! The clock follows the group's own certification latency, which keeps about two ticks in flight. It prefers to tick
-//! when a certificate forms, because that then leaves with the next commits. An idle group commits at once.
+//! A busy node has one tick in flight at a time, so batches grow with the load and an idle node commits at once. The next
+//! tick follows the certificates closely: it carries them, and the acknowledgements of the receipts (journal/ticks.md).
+
+use std::collections::BTreeSet;
 
 use jesper_types::{ShardId, Timestamp};
 
 use crate::{MILLISECOND, SECOND};
 
-const MAX_INTERVAL: u64 = 100 * MILLISECOND;
+/// The longest that a write waits for its tick, on an idle and on a busy machine. A round trip of 80 ms and a grace period
+/// fit in the second.
+const MAX_INTERVALS: [u64; 2] = [32 * MILLISECOND, 96 * MILLISECOND];
+/// The machine's CPU utilizations at which the two apply.
+const CPU_PERCENTS: [u8; 2] = [10, 30];
+/// After a tick's certificates, its clients have this fraction of its latency to send their next writes.
+const GRACE_DIVISOR: u64 = 20;
+/// Timers are not more precise than this, so a shorter grace period is omitted.
+const MIN_GRACE_PERIOD: u64 = MILLISECOND;
+const MAX_GRACE_PERIOD: u64 = MAX_INTERVALS[1] / GRACE_DIVISOR;
 
 #[derive(Default)]
 pub(crate) struct CommitClock {
+    /// 0 unless the node waits for a CPU.
+    pub min_interval: u64,
+    pub cpu_percent: u8,
     ticked_at: Timestamp,
+    /// The commits of the last tick that have no certificate yet.
+    uncertified_count: usize,
+    /// When `uncertified_count` reached 0.
     certified_at: Timestamp,
+    /// The writes answered since the last tick, minus those that have arrived after them.
+    expected_write_count: usize,
+    has_new_writes: bool,
     /// The mean time from a commit to its certificate.
     latency: u64,
-    /// The shards with a certificate that the next tick sends.
-    certified_shards: Vec<ShardId>,
+    /// The shards with a certificate that their group's next commit carries.
+    certified_shards: BTreeSet<(u64, ShardId)>,
 }
 
 impl CommitClock {
@@ -27,42 +47,130 @@ impl CommitClock {
 
     /// Returns the time of the next tick, which is `now` during one.
     pub fn get_tick_time(&self, now: Timestamp) -> Timestamp {
-        let thirds = if self.certified_at == now { 1 } else { 2 };
-        let interval = MAX_INTERVAL.min(thirds * self.latency / 3);
-        let is_waiting = (self.ticked_at + 1..self.ticked_at + interval).contains(&now);
-        if is_waiting { self.ticked_at + interval } else { now }
+        if self.ticked_at == now { now } else { self.compute_due_time().max(now) }
     }
 
-    /// Returns the shards whose certificates must leave with this tick.
-    pub fn record_tick(&mut self, now: Timestamp) -> Vec<ShardId> {
-        self.ticked_at = now;
-        std::mem::take(&mut self.certified_shards)
+    /// Returns the time of the next tick, if writes wait for it and it is at most a grace period away.
+    pub fn get_imminent_tick_time(&self, now: Timestamp) -> Option<Timestamp> {
+        Some(self.get_tick_time(now)).filter(|&time| self.has_new_writes && time <= now + MAX_GRACE_PERIOD)
     }
 
-    pub fn record_certificate(&mut self, shard: ShardId, signed_at: Timestamp, now: Timestamp) {
-        if std::mem::replace(&mut self.certified_at, now) != now {
-            // A stall must not delay the commits after it, so the mean falls at once.
-            let latency = now.saturating_sub(signed_at).min(SECOND);
-            self.latency = latency.min((self.latency + latency) / 2);
+    pub fn record_write(&mut self) {
+        self.expected_write_count = self.expected_write_count.saturating_sub(1);
+        self.has_new_writes = true;
+    }
+
+    /// Records a commit that has waited for the tick at `now`.
+    pub fn record_tick_commit(&mut self, now: Timestamp) {
+        if self.ticked_at != now {
+            (self.ticked_at, self.uncertified_count) = (now, 0);
+            (self.expected_write_count, self.has_new_writes) = (0, false);
         }
-        self.certified_shards.push(shard);
+        self.uncertified_count += 1;
+    }
+
+    /// Records the certificate of such a commit, which was signed at `signed_at` and answers `write_count` writes.
+    pub fn record_tick_certificate(&mut self, signed_at: Timestamp, write_count: usize, now: Timestamp) {
+        if signed_at == self.ticked_at {
+            self.uncertified_count -= 1;
+            self.expected_write_count += write_count;
+            self.certified_at = now;
+        }
+    }
+
+    /// Records the certificate of any commit of `shard`.
+    pub fn record_certificate(&mut self, group: u64, shard: ShardId, latency: u64) {
+        // A stall must not lengthen later handovers, so the mean falls at once.
+        let latency = latency.min(SECOND);
+        self.latency = latency.min((self.latency + latency) / 2);
+        self.certified_shards.insert((group, shard));
+    }
+
+    /// Removes the shards whose certificates share the packets of a commit of `group`.
+    pub fn take_certified_shards(&mut self, group: u64) -> impl Iterator<Item = ShardId> {
+        let range = (group, ShardId([0; _]))..=(group, ShardId([u8::MAX; _]));
+        self.certified_shards.extract_if(range, |_| true).map(|(_, shard)| shard)
+    }
+
+    fn compute_due_time(&self) -> Timestamp {
+        let latest_time = self.ticked_at + self.compute_max_interval();
+        if self.uncertified_count > 0 {
+            return latest_time;
+        }
+        // Clients that wait for their answers have nothing more to send.
+        if self.expected_write_count == 0 {
+            return self.certified_at.min(latest_time);
+        }
+        let grace_period = (self.certified_at - self.ticked_at) / GRACE_DIVISOR;
+        let grace_end = self.certified_at + if grace_period < MIN_GRACE_PERIOD { 0 } else { grace_period };
+        grace_end.max(self.ticked_at + self.min_interval).min(latest_time)
+    }
+
+    /// Spare CPU time buys latency for the callers that miss a grace period.
+    fn compute_max_interval(&self) -> u64 {
+        let ([idle_percent, busy_percent], [idle_interval, busy_interval]) = (CPU_PERCENTS, MAX_INTERVALS);
+        let excess_percent = u64::from(self.cpu_percent.clamp(idle_percent, busy_percent) - idle_percent);
+        let increase =
+            (busy_interval - idle_interval) * excess_percent / u64::from(busy_percent - idle_percent);
+        self.min_interval.max(idle_interval + increase)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shard::test_values::START_TIME;
+
+    const LATENCY: u64 = 80 * MILLISECOND;
+    const GRACE_PERIOD: u64 = LATENCY / GRACE_DIVISOR;
+
+    /// Returns the clock of a busy machine, whose tick at [`START_TIME`] has two commits in flight.
+    fn create_busy_clock() -> CommitClock {
+        let mut clock = CommitClock { cpu_percent: 50, ..CommitClock::default() };
+        (0..2).for_each(|_| clock.record_tick_commit(START_TIME));
+        clock
+    }
 
     #[test]
-    fn busy_clock_ticks_with_a_certificate_or_after_two_thirds_of_the_latency() {
-        let (mut clock, shard) = (CommitClock { latency: 90, ..CommitClock::default() }, ShardId::default());
-        assert_eq!(clock.get_tick_time(1000), 1000);
-        clock.record_tick(1000);
-        assert_eq!([1000, 1010, 1070].map(|now| clock.get_tick_time(now)), [1000, 1060, 1070]);
-        for (now, expected) in [(1010, 1030), (1040, 1040)] {
-            clock.record_certificate(shard, now - 90, now);
+    fn tick_waits_for_all_certificates_and_a_grace_period() {
+        let (mut clock, now) = (create_busy_clock(), START_TIME + LATENCY);
+        assert_eq!(clock.get_tick_time(START_TIME), START_TIME);
+        clock.record_tick_certificate(START_TIME, 1, now);
+        clock.record_tick_certificate(START_TIME - 1, 1, now);
+        assert_eq!(clock.get_tick_time(now), START_TIME + MAX_INTERVALS[1]);
+        clock.record_tick_certificate(START_TIME, 1, now);
+        assert_eq!(clock.get_imminent_tick_time(now), None);
+        clock.record_write();
+        assert_eq!(clock.get_imminent_tick_time(now), Some(now + GRACE_PERIOD));
+    }
+
+    #[test]
+    fn tick_does_not_wait_once_every_answered_client_has_written_again() {
+        let (mut clock, now) = (create_busy_clock(), START_TIME + LATENCY);
+        clock.min_interval = 90 * MILLISECOND;
+        (0..2).for_each(|_| clock.record_tick_certificate(START_TIME, 1, now));
+        for expected in [START_TIME + clock.min_interval, now] {
+            clock.record_write();
             assert_eq!(clock.get_tick_time(now), expected);
         }
-        assert_eq!(clock.record_tick(1040), [shard; 2]);
+    }
+
+    #[test]
+    fn idle_machine_has_several_ticks_in_flight() {
+        let intervals = [0, 10, 20, 30, 100].map(|cpu_percent| {
+            CommitClock { cpu_percent, ..create_busy_clock() }.get_tick_time(START_TIME + 1) - START_TIME
+        });
+        assert_eq!(intervals.map(|interval| interval / MILLISECOND), [32, 32, 64, 96, 96]);
+    }
+
+    #[test]
+    fn commit_takes_only_the_certificates_of_its_group() {
+        let mut clock = CommitClock::default();
+        let [first, second] = [0, u8::MAX].map(|byte| ShardId([byte; _]));
+        for (group, shard) in [(1, first), (1, second), (1, first), (2, first)] {
+            clock.record_certificate(group, shard, LATENCY);
+        }
+        assert_eq!(Vec::from_iter(clock.take_certified_shards(1)), [first, second]);
+        assert_eq!([1, 2].map(|group| clock.take_certified_shards(group).count()), [0, 1]);
     }
 }

@@ -6,7 +6,6 @@ mod audit;
 mod balancer;
 mod clocks;
 mod commit_clock;
-mod commit_pacer;
 mod context;
 mod copy_window;
 mod core;

@@ -25,7 +25,6 @@ pub(crate) use self::{
 };
 use crate::{
     commit_clock::CommitClock,
-    commit_pacer::CommitPacer,
     divergence::Divergences,
     lease::Lease,
     liveness::Urgency,
@@ -67,9 +66,7 @@ pub(crate) struct Context {
     pub cpu_percent: u8,
     pub machine: MachineMonitor,
     pub writer_assignments: WriterAssignments,
-    /// By the id of this lab's replica group.
-    pub commit_clocks: foldhash::HashMap<u64, CommitClock>,
-    pub commit_pacer: CommitPacer,
+    pub commit_clock: CommitClock,
     pub is_stopping: bool,
     pub outbox: Outbox,
     pub peers: PeerHealth,
@@ -112,8 +109,7 @@ impl Context {
             cpu_percent: 0,
             machine: MachineMonitor::new(now),
             writer_assignments: WriterAssignments::default(),
-            commit_clocks: Default::default(),
-            commit_pacer: Default::default(),
+            commit_clock: CommitClock::default(),
             is_stopping: false,
         }
     }
@@ -131,10 +127,6 @@ impl Context {
     /// Returns whether `interval` has passed since `last_run`, and if so restarts the interval.
     pub fn poll_interval(&self, last_run: &mut Timestamp, interval: u64) -> bool {
         timer::poll_interval(self.now, last_run, interval)
-    }
-
-    pub fn get_commit_clock(&mut self, descriptor: &Descriptor) -> &mut CommitClock {
-        self.commit_clocks.entry(descriptor.slot.id).or_default()
     }
 
     pub fn send_message(&mut self, to: NodeId, message: PeerMessage) {

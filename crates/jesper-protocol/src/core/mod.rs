@@ -60,8 +60,10 @@ pub struct Core {
     waiting_audits: prefetch::WaitingAudits,
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
+    /// The shards that have nothing to do before the commit clock's next tick.
+    tick_waiters: BTreeSet<ShardId>,
     timers: timers::Timers,
-    /// When the first of the `dirty` shards can commit or export again.
+    /// When the first of those shards can commit or export again.
     shard_deadline: Option<Timestamp>,
     has_background_work: bool,
     has_clone: bool,
@@ -106,6 +108,7 @@ impl Core {
             membership_locks: Default::default(),
             waiting_audits: Default::default(),
             dirty: BTreeSet::new(),
+            tick_waiters: BTreeSet::new(),
             timers: timers::Timers::new(now),
             shard_deadline: None,
             has_background_work: false,
@@ -137,25 +140,16 @@ impl Core {
             self.shards.values_mut().for_each(|local| local.add_evidence(&mut self.context, &evidence));
         }
         self.certify_commits();
+        if self.context.commit_clock.get_tick_time(now) == now {
+            self.dirty.extend(std::mem::take(&mut self.tick_waiters));
+        }
         self.for_each_dirty(|local, context| local.advance_protocols(context));
         self.sign_statements();
         // The writer's own receipts may have completed certificates.
         self.certify_commits();
+        self.for_each_dirty(|local, context| local.send_awaited_certificate(context));
         self.schedule_tick();
-        self.shard_deadline = None;
-        self.dirty.retain(|id| {
-            let deadline = self.shards.get(id).and_then(|local| {
-                if local.has_pending_page(&self.context) {
-                    Some(now)
-                } else {
-                    let continuation =
-                        local.has_unfinished_work(&self.context).then_some(now + CONTINUATION_DELAY);
-                    local.get_commit_deadline(&self.context).into_iter().chain(continuation).min()
-                }
-            });
-            self.shard_deadline = self.shard_deadline.into_iter().chain(deadline).min();
-            deadline.is_some()
-        });
+        self.schedule_dirty_shards();
         self.context.budgets.work_shares.finish_flush(&self.context.ledger);
         if is_tick || self.has_background_work {
             self.has_background_work = self.context.ledger.run_background_step(now);
@@ -243,14 +237,14 @@ impl Core {
         self.context.wall_clock_offset = clocks.get_wall_clock_offset();
     }
 
-    /// Sets the machine's CPU utilization. A busy node delegates writers.
+    /// Sets the machine's CPU utilization. A busy node delegates writers, and commits less often.
     pub fn set_cpu_percent(&mut self, cpu_percent: u8) {
-        self.context.cpu_percent = cpu_percent;
+        (self.context.cpu_percent, self.context.commit_clock.cpu_percent) = (cpu_percent, cpu_percent);
     }
 
     /// Sets the least time between two flushes that commit. A full commit does not wait.
     pub fn set_min_commit_interval(&mut self, interval: std::time::Duration) {
-        self.context.commit_pacer.min_interval = interval.as_micros() as u64;
+        self.context.commit_clock.min_interval = interval.as_micros() as u64;
     }
 
     /// Sets whether the status reports another process with this node's key.
@@ -336,6 +330,29 @@ impl Core {
         }
     }
 
+    /// Keeps in `dirty` only the shards with work that is due before the commit clock's next tick.
+    fn schedule_dirty_shards(&mut self) {
+        let (context, mut earliest) = (&self.context, None);
+        let (now, tick_time) = (context.now, context.commit_clock.get_tick_time(context.now));
+        self.dirty.retain(|id| {
+            let Some(local) = self.shards.get(id) else { return false };
+            let deadline = if local.has_pending_page(context) {
+                Some(now)
+            } else {
+                let continuation = local.has_unfinished_work(context).then_some(now + CONTINUATION_DELAY);
+                local.get_commit_deadline(context).into_iter().chain(continuation).min()
+            };
+            if deadline == Some(tick_time) && tick_time > now + CONTINUATION_DELAY {
+                self.tick_waiters.insert(*id);
+                return false;
+            }
+            earliest = earliest.into_iter().chain(deadline).min();
+            deadline.is_some()
+        });
+        let awaited_tick_time = (!self.tick_waiters.is_empty()).then_some(tick_time);
+        self.shard_deadline = earliest.into_iter().chain(awaited_tick_time).min();
+    }
+
     fn for_each_dirty(&mut self, mut action: impl FnMut(&mut LocalShard, &mut Context)) {
         for id in &self.dirty {
             if let Some(local) = self.shards.get_mut(id) {
@@ -391,15 +408,15 @@ impl Core {
                 self.dirty.insert(shard);
             }
         }
-        let (mut certified_shards, now) = (Vec::new(), self.context.now);
+        let mut certified_shards = Vec::new();
         for (commit, signature) in commits.into_iter().zip(signatures) {
             let local = self
                 .shards
                 .get_mut(&commit.staged.head.shard)
                 .expect("no shard closes while statements are signed");
             local.publish_commit(&mut self.context, commit, signature);
-            self.context.commit_pacer.committed_at = now;
-            certified_shards.extend(self.context.get_commit_clock(local.descriptor()).record_tick(now));
+            certified_shards
+                .extend(self.context.commit_clock.take_certified_shards(local.descriptor().slot.id));
         }
         for id in certified_shards {
             if let Some(local) = self.shards.get_mut(&id) {

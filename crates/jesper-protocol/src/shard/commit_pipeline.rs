@@ -27,7 +27,9 @@ pub(super) struct CommitPipeline {
     commits: VecDeque<PendingCommit>,
     /// The latest certificate, until a message carries it to all replicas.
     unsent_certificate: Option<CertificateNotice>,
-    /// Per replica, the sequence up to which its waiting reads need certificates at once.
+    /// When the replicas with waiting reads get `unsent_certificate` alone, and which ones they are.
+    awaited_certificate: Option<(Timestamp, [bool; REPLICA_COUNT])>,
+    /// Per replica, the sequence up to which its waiting reads need certificates.
     awaited_sequences: [Option<u64>; REPLICA_COUNT],
     retransmitted_at: Timestamp,
     certified_at: Timestamp,
@@ -46,6 +48,8 @@ pub(super) struct PendingCommit {
     pub required_count: usize,
     pub byte_count: usize,
     pub signed_at: Timestamp,
+    /// Whether it belongs to a tick of the commit clock.
+    pub is_in_tick: bool,
 }
 
 impl CommitPipeline {
@@ -53,6 +57,7 @@ impl CommitPipeline {
         Self {
             commits: VecDeque::new(),
             unsent_certificate: None,
+            awaited_certificate: None,
             awaited_sequences: [None; REPLICA_COUNT],
             retransmitted_at: now,
             certified_at: now,
@@ -160,14 +165,34 @@ impl CommitPipeline {
         *awaited = (*awaited).max(Some(sequence));
     }
 
-    /// Returns, per replica, whether it waits for certificates. The requests up to `certified_sequence` end.
-    pub fn take_certificate_requests(&mut self, certified_sequence: u64) -> [bool; REPLICA_COUNT] {
-        self.awaited_sequences
-            .each_mut()
-            .map(|awaited| awaited.take_if(|sequence| *sequence <= certified_sequence).or(*awaited).is_some())
+    /// Makes the latest certificate due at `send_at` for the replicas that wait for one, or with `is_for_all` for all.
+    pub fn schedule_certificate(&mut self, send_at: Timestamp, is_for_all: bool) {
+        let Some(notice) = &self.unsent_certificate else { return };
+        let mut recipients =
+            self.awaited_certificate.map_or([false; REPLICA_COUNT], |(_, recipients)| recipients);
+        for (is_recipient, awaited) in recipients.iter_mut().zip(&mut self.awaited_sequences) {
+            *is_recipient |= is_for_all || awaited.is_some();
+            awaited.take_if(|sequence| *sequence <= notice.counter.sequence);
+        }
+        self.awaited_certificate = recipients.contains(&true).then_some((send_at, recipients));
     }
 
+    pub fn get_certificate_deadline(&self) -> Option<Timestamp> {
+        self.awaited_certificate.map(|(send_at, _)| send_at)
+    }
+
+    /// Returns the scheduled certificate once it is due and, per replica, whether it is a recipient.
+    pub fn poll_awaited_certificate(
+        &mut self,
+        now: Timestamp,
+    ) -> Option<(CertificateNotice, [bool; REPLICA_COUNT])> {
+        let (_, recipients) = self.awaited_certificate.take_if(|(send_at, _)| *send_at <= now)?;
+        Some((self.unsent_certificate.clone()?, recipients))
+    }
+
+    /// Returns the latest certificate once. The caller sends it to all replicas.
     pub fn take_unsent_certificate(&mut self) -> Option<CertificateNotice> {
+        self.awaited_certificate = None;
         self.unsent_certificate.take()
     }
 
@@ -252,6 +277,7 @@ mod tests {
                     required_count: QUORUM_SIZE,
                     byte_count: 0,
                     signed_at: START_TIME,
+                    is_in_tick: true,
                 });
             }
             Self { pipeline, descriptor, verifier: Verifier::new(pool.membership.pool_id()), pool }
@@ -305,10 +331,13 @@ mod tests {
     fn replica_gets_every_certificate_up_to_the_requested_one() {
         let mut pipeline = CommitPipeline::new(START_TIME);
         pipeline.add_certificate_request(2, 1);
-        let recipients = [0, 1, 2].map(|sequence| pipeline.take_certificate_requests(sequence));
-        assert_eq!(
-            recipients.map(|requests| requests.iter().position(|has_request| *has_request)),
-            [Some(2), Some(2), None]
-        );
+        let recipients = [0, 1, 2].map(|sequence| {
+            pipeline.complete_commits(build_notice(sequence), START_TIME);
+            pipeline.schedule_certificate(START_TIME + 1, false);
+            assert!(pipeline.poll_awaited_certificate(START_TIME).is_none());
+            pipeline.poll_awaited_certificate(START_TIME + 1).map(|(_, recipients)| recipients)
+        });
+        let expected = Some([false, false, true, false, false]);
+        assert_eq!(recipients, [expected, expected, None]);
     }
 }

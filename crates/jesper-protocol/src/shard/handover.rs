@@ -28,8 +28,7 @@ impl LocalShard {
             && writer.has_commits_in_flight()
             && !writer.is_stalled(context)
         {
-            let (received_at, timeout) =
-                (context.now, context.get_commit_clock(&self.shard.descriptor).latency());
+            let (received_at, timeout) = (context.now, context.commit_clock.latency());
             writer.deferred_prepare = Some(DeferredPrepare { candidate, term, received_at, timeout });
         } else {
             self.handle_prepare(context, candidate, term);

@@ -22,6 +22,7 @@ const MAX_QUEUE_LENGTH: usize = 8192;
 const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
 pub(crate) const MAX_COMMIT_MUTATIONS: usize = 1024;
 const MAX_COMMIT_BYTES: usize = 2 << 20;
+const MAX_TICK_BYTES: usize = 256 << 10;
 const FAILOVER_TIMEOUT: u64 = 3 * SECOND;
 const NO_QUORUM_TIMEOUT: u64 = SECOND / 2;
 /// Refusing a write that is merely slow makes its client send the value again, which adds to an overload.
@@ -72,12 +73,10 @@ impl WriteQueue {
         self.0.iter().map(|write| write.mutation.request_id)
     }
 
+    /// Returns whether the queue is so large that sharing a tick would save little.
     pub fn has_full_commit(&self) -> bool {
         self.0.len() >= MAX_COMMIT_MUTATIONS
-            || self
-                .0
-                .front()
-                .is_some_and(|write| write.mutation.count_bytes() * self.0.len() >= MAX_COMMIT_BYTES / 2)
+            || self.0.iter().map(|write| write.mutation.count_bytes()).sum::<usize>() >= MAX_TICK_BYTES
     }
 
     pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
@@ -140,6 +139,7 @@ impl LocalShard {
             result => result.err().map(Box::new),
         };
         context.budgets.pending_write_bytes += byte_count;
+        context.commit_clock.record_write();
         self.write_load.record_write(context, mutation.key.as_bytes());
         // Sharing a ticket keeps the writes of one key in order.
         let ticket = context.ledger.is_cache_cold().then(|| {

@@ -20,11 +20,15 @@ use super::{
     role::Role,
 };
 use crate::{
+    MILLISECOND,
     context::Context,
     message::{CertificateNotice, ShardMessage},
     peer_latency::MAX_TIMED_COMMIT_BYTES,
     work_shares::CONTINUATION_DELAY,
 };
+
+/// The first writes after a term start or a seal have already waited for that, so they wait for no tick.
+const UNPACED_START_DURATION: u64 = 30 * MILLISECOND;
 
 pub(super) struct Writer {
     pub term: Term,
@@ -46,6 +50,7 @@ pub(crate) struct UnsignedCommit {
     pub staged: StagedCommit,
     body: CommitBody,
     tokens: Vec<u64>,
+    is_in_tick: bool,
 }
 
 impl Writer {
@@ -97,28 +102,33 @@ impl LocalShard {
             })
     }
 
-    /// Returns when the queued writes or read barriers may be committed, unless they wait for a certificate, or when a handover ends.
+    /// Returns when the writer must next send a commit or a certificate, or end a handover, without further input.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
-        if let Some(prepare) = &self.role.as_writer()?.deferred_prepare {
-            return Some(prepare.get_deadline());
-        }
-        if self.role.as_writer()?.unfinished_commit.is_some() {
-            return Some(context.now + CONTINUATION_DELAY);
-        }
-        let times = self.get_write_time(context).into_iter().chain(self.get_barrier_time(context));
-        times.min().filter(|_| self.can_commit(context))
+        let writer = self.role.as_writer()?;
+        let commit_time = if let Some(prepare) = &writer.deferred_prepare {
+            Some(prepare.get_deadline())
+        } else if writer.unfinished_commit.is_some() {
+            Some(context.now + CONTINUATION_DELAY)
+        } else {
+            let times = self.get_write_time(context).into_iter().chain(self.get_barrier_time(context));
+            times.min().filter(|_| self.can_commit(context))
+        };
+        commit_time.into_iter().chain(writer.pipeline.get_certificate_deadline()).min()
     }
 
-    /// Returns when the group's clock allows the next commit.
     pub(super) fn get_tick_time(&self, context: &Context) -> Timestamp {
-        let paced_time = context.commit_pacer.get_commit_time(context.now);
-        let clock = context.commit_clocks.get(&self.descriptor().slot.id);
-        clock.map_or(context.now, |clock| clock.get_tick_time(context.now).max(paced_time))
+        context.commit_clock.get_tick_time(context.now)
     }
 
     fn get_write_time(&self, context: &Context) -> Option<Timestamp> {
-        let get_time =
-            || if self.queue.has_full_commit() { context.now } else { self.get_tick_time(context) };
+        let is_new_writer = !context.has_elapsed(self.role.as_writer()?.started_at, UNPACED_START_DURATION);
+        let get_time = || {
+            if is_new_writer || self.queue.has_full_commit() {
+                context.now
+            } else {
+                self.get_tick_time(context)
+            }
+        };
         self.queue.has_ready_write(context).then(get_time)
     }
 
@@ -128,6 +138,19 @@ impl LocalShard {
             self.role.as_writer_mut().and_then(|writer| writer.pipeline.take_unsent_certificate())
         {
             self.send_to_peers(context, &ShardMessage::Certificate(notice));
+        }
+    }
+
+    /// Sends the latest certificate to the replicas whose reads wait for it, unless the next tick will carry it.
+    pub fn send_awaited_certificate(&mut self, context: &mut Context) {
+        let Some(writer) = self.role.as_writer_mut() else { return };
+        let Some((notice, recipients)) = writer.pipeline.poll_awaited_certificate(context.now) else {
+            return;
+        };
+        for (replica, _) in
+            self.descriptor().replicas.iter().zip(recipients).filter(|(_, is_recipient)| *is_recipient)
+        {
+            self.send_message(context, replica.node, ShardMessage::Certificate(notice.clone()));
         }
     }
 
@@ -147,20 +170,27 @@ impl LocalShard {
         }
         let [is_write_due, is_barrier_due] = [self.get_write_time(context), self.get_barrier_time(context)]
             .map(|time| time.is_some_and(|time| time <= context.now));
+        let is_tick = self.get_tick_time(context) == context.now;
         // A barrier follows the tick's write at once, so it costs the writes no tick.
         let barriers = &mut self.role.as_writer_mut()?.read_barriers;
-        if is_barrier_due && (!is_write_due || barriers.has_missed_tick()) {
-            let body = self.build_read_barrier(context)?;
-            return self.stage_body(context, body, Vec::new(), ExpiryWalks::default());
-        }
-        is_write_due.then(|| barriers.record_write_commit())?;
-        let (tokens, mutations) = self.select_mutations(context);
-        self.stage_body(context, CommitBody::Write(mutations), tokens, ExpiryWalks::default())
+        let (body, tokens, is_in_tick) = if is_barrier_due && (!is_write_due || barriers.has_missed_tick()) {
+            (self.build_read_barrier(context)?, Vec::new(), is_tick)
+        } else {
+            is_write_due.then(|| barriers.record_write_commit())?;
+            // A full commit takes longer, so the next tick must not wait for it.
+            let is_in_tick = is_tick && !self.queue.has_full_commit();
+            let (tokens, mutations) = self.select_mutations(context);
+            (CommitBody::Write(mutations), tokens, is_in_tick)
+        };
+        Some(UnsignedCommit { is_in_tick, ..self.stage_body(context, body, tokens, ExpiryWalks::default())? })
     }
 
     /// Appends the signed commit and sends it to the replicas and learners.
     pub fn publish_commit(&mut self, context: &mut Context, unsigned: UnsignedCommit, signature: Signature) {
-        let UnsignedCommit { staged, body, tokens } = unsigned;
+        let UnsignedCommit { staged, body, tokens, is_in_tick } = unsigned;
+        if is_in_tick {
+            context.commit_clock.record_tick_commit(context.now);
+        }
         let commit = Arc::new(Commit { head: Signed { payload: staged.head.clone(), signature }, body });
         let sequence = commit.head.counter.sequence;
         let batch = context.ledger.append_staged(staged, &commit);
@@ -186,6 +216,7 @@ impl LocalShard {
             required_count,
             byte_count,
             signed_at: context.now,
+            is_in_tick,
         });
         context.budgets.pending_write_bytes += byte_count;
         context.budgets.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
@@ -334,7 +365,7 @@ impl LocalShard {
                 &mut walks,
             );
             match (result, &mut body) {
-                (Ok(staged), _) => return Some(UnsignedCommit { staged, body, tokens }),
+                (Ok(staged), _) => return Some(UnsignedCommit { staged, body, tokens, is_in_tick: false }),
                 (Err(CommitError::Mutation { index, reason }), CommitBody::Write(mutations)) => {
                     mutations.remove(index);
                     context.send_refusal(tokens.remove(index), Refusal::Invalid(reason));
@@ -359,29 +390,25 @@ impl LocalShard {
 
     fn complete_commits(&mut self, context: &mut Context, certified: Arc<CertifiedHead>) {
         let Some(writer) = self.role.as_writer_mut() else { return };
-        let notice = CertificateNotice::from(&*certified);
-        let requests = writer.pipeline.take_certificate_requests(notice.counter.sequence);
-        for (has_request, replica) in requests.into_iter().zip(&self.shard.descriptor.replicas) {
-            if has_request || certified.head.kind == HeadKind::TermStart {
-                context.send_shard_message(
-                    replica.node,
-                    self.shard.id,
-                    ShardMessage::Certificate(notice.clone()),
-                );
-            }
+        let (now, clock) = (context.now, &mut context.commit_clock);
+        let completed = writer.pipeline.complete_commits(CertificateNotice::from(&*certified), now);
+        for pending in completed.iter().filter(|pending| pending.is_in_tick) {
+            clock.record_tick_certificate(pending.signed_at, pending.tokens.len(), now);
         }
-        let completed = writer.pipeline.complete_commits(notice, context.now);
+        if let Some(last) = completed.last() {
+            clock.record_certificate(self.shard.descriptor.slot.id, self.shard.id, now - last.signed_at);
+        }
+        let tick_time = clock.get_imminent_tick_time(now).filter(|_| certified.head.kind == HeadKind::Write);
+        writer
+            .pipeline
+            .schedule_certificate(tick_time.unwrap_or(now), certified.head.kind == HeadKind::TermStart);
         let update_count: u64 = completed.iter().map(|pending| pending.batch.headers.len() as u64).sum();
         writer.update_count += update_count;
         completed.iter().for_each(|pending| writer.latest_removal.record_certified_commit(&pending.commit));
         context.counters.saved_updates += update_count;
-        if let Some(last) = completed.last() {
-            let now = context.now;
-            context.get_commit_clock(&self.shard.descriptor).record_certificate(
-                self.shard.id,
-                last.signed_at,
-                now,
-            );
+        // A seal ends the writer, so its certificate cannot wait for the end of the flush.
+        if certified.head.is_sealed() {
+            self.send_awaited_certificate(context);
         }
         for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {
             context.budgets.pending_write_bytes -= byte_count;

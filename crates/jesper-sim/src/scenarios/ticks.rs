@@ -1,0 +1,119 @@
+//! When a writer commits, in three sites that are 80 ms apart. The clients are in the writer's site.
+
+use super::{Roles, sites::create_three_sites};
+use crate::{
+    checkers::{CheckResult, ensure},
+    client::Action,
+    config::{Config, use_production_store},
+    load::Load,
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+    workload::create_key,
+};
+
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    sync_once_per_round_trip after create_distant_sites,
+    save_sequential_puts_in_one_round_trip after create_distant_sites,
+    pipeline_burst_on_idle_machine after create_distant_sites,
+];
+
+const ROUND_TRIP: u64 = 80 * MILLISECOND;
+const MEMBER_COUNT: u64 = 6;
+/// Enough for the longest ticks, and too little for a delegation.
+const BUSY_CPU_PERCENT: u8 = 40;
+
+fn create_distant_sites(config: &mut Config) {
+    create_three_sites(config);
+    use_production_store(config);
+    (config.network_latency, config.key_count) = (ROUND_TRIP / 2, 16);
+}
+
+/// With a busy writer, each member syncs once per round trip. The timers of any node add at most two syncs a second.
+fn sync_once_per_round_trip(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    const DURATION: u64 = 4 * SECOND;
+    let idle_latency = measure_idle_latency(simulation)?;
+    simulation.set_cpu_percent(writers[0], BUSY_CPU_PERCENT);
+    let mut load = Load::new(simulation, 200);
+    load.run_for(simulation, 3 * SECOND)?;
+    load.take_report(simulation)?;
+    load.run_for(simulation, DURATION)?;
+    let report = load.take_report(simulation)?;
+    let max_fsync_count =
+        MEMBER_COUNT * DURATION / ROUND_TRIP + 2 * simulation.nodes.len() as u64 * DURATION / SECOND;
+    ensure!(
+        report.usage.fsyncs <= max_fsync_count,
+        Robustness,
+        "more than {max_fsync_count} fsyncs: {report}"
+    );
+    let max_latency = 2 * idle_latency + ROUND_TRIP / 4;
+    ensure!(
+        report.puts.get_percentile(100) <= max_latency,
+        Robustness,
+        "a put exceeded {max_latency} µs: {report}"
+    );
+    simulation.finish_run()
+}
+
+/// Callers that wait for each answer before their next put share the ticks, so they wait for none.
+fn save_sequential_puts_in_one_round_trip(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    const ROUND_COUNT: u64 = 40;
+    let idle_latency = measure_idle_latency(simulation)?;
+    simulation.set_cpu_percent(writers[0], BUSY_CPU_PERCENT);
+    for caller_count in [1, 8] {
+        let (started_at, mut open_calls) = (simulation.scheduler.now, Vec::new());
+        for index in 0..ROUND_COUNT * caller_count {
+            while open_calls.len() as u64 == caller_count {
+                simulation.run_for(100)?;
+                open_calls.retain(|call: &usize| simulation.history[*call].outcome.is_none());
+            }
+            open_calls.push(start_put(simulation, index as usize)?);
+        }
+        let round_duration = (simulation.scheduler.now - started_at) / (ROUND_COUNT - 1);
+        ensure!(
+            round_duration <= idle_latency + ROUND_TRIP / 10,
+            Robustness,
+            "{caller_count} callers needed {round_duration} µs per put, and an idle writer {idle_latency} µs"
+        );
+    }
+    simulation.finish_run()
+}
+
+/// On an idle machine, the first put of a burst does not make the others wait for its certificate.
+fn pipeline_burst_on_idle_machine(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let idle_latency = measure_idle_latency(simulation)?;
+    let mut calls = Vec::new();
+    for index in 0..15 {
+        calls.push((start_put(simulation, index)?, simulation.scheduler.now));
+        simulation.run_for(MILLISECOND)?;
+    }
+    simulation.run_for(SECOND)?;
+    for (call, started_at) in calls {
+        let latency = simulation.call_end_times[&call] - started_at;
+        ensure!(
+            simulation.history[call].get_error().is_none() && latency <= idle_latency + ROUND_TRIP / 2,
+            Robustness,
+            "a put took {latency} µs, and on an idle writer {idle_latency} µs"
+        );
+    }
+    simulation.finish_run()
+}
+
+/// Returns the latency of a single put, and leaves the writer idle.
+fn measure_idle_latency(simulation: &mut Simulation) -> CheckResult<u64> {
+    simulation.network.has_exact_timing = true;
+    let mut latency = 0;
+    for _ in 0..3 {
+        latency = simulation.measure_put()?;
+        simulation.run_for(SECOND)?;
+    }
+    ensure!(latency < ROUND_TRIP * 5 / 4, Robustness, "an idle writer needed {latency} µs");
+    Ok(latency)
+}
+
+fn start_put(simulation: &mut Simulation, index: usize) -> CheckResult<usize> {
+    let put = simulation.create_sized_put(create_key(index % simulation.config.key_count), 100);
+    simulation.start_call(0, simulation.pool.labs[0].id, Action::Write(put))
+}
