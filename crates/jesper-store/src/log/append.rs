@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
-use super::parity::{ParityLock, append_parity};
+use super::parity::{ParityAppender, ParityLock};
 use super::segment::SegmentName;
 use super::space::{RESERVE_FILE, ReserveState, create_reserve_file};
 use super::{SegmentLog, WrittenBytes};
@@ -29,11 +29,12 @@ pub(super) struct ActiveFile {
     pub file: Arc<dyn DiskFile>,
     pub length: u64,
     zeros_end: u64,
+    parity: ParityAppender,
 }
 
 impl ActiveFile {
     pub fn new(file: Arc<dyn DiskFile>, length: u64) -> Self {
-        Self { file, length, zeros_end: 0 }
+        Self { file, length, zeros_end: 0, parity: ParityAppender::default() }
     }
 }
 
@@ -195,8 +196,7 @@ impl SegmentAppend {
         }
         let end_offset = self.offset + self.bytes.len() as u64;
         write_sync_marker(file, self.segment_start, end_offset, self.salt)?;
-        let _guard = self.parity_lock.lock();
-        append_parity(disk, &name, file, self.offset, &self.bytes);
+        active.parity.append_bytes(disk, &name, file, self.offset, &self.bytes, &self.parity_lock);
         Ok(active)
     }
 }

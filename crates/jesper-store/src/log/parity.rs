@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::frame::{FRAME_HEADER_BYTES, encode_file_part, read_intact_file_part};
 use crate::disk::{self, read_with_filler};
@@ -26,7 +26,20 @@ const COLUMN_COUNT: usize = 2;
 const ZERO_BLOCK_CRC: u32 = 0x98f9_4189;
 
 /// Serializes the updates of a segment's stripes. Appends, hole punches and repairs run on different threads.
-pub(super) type ParityLock = Arc<Mutex<()>>;
+#[derive(Clone, Default)]
+pub(crate) struct ParityLock(Arc<Mutex<u64>>);
+
+/// Keeps the parity file of the active segment open and its last stripe in memory, so that a batch only writes it.
+#[derive(Clone, Default)]
+pub(super) struct ParityAppender(Arc<Mutex<Option<(u64, OpenStripe)>>>);
+
+/// An incomplete stripe, as `parity_file` holds it.
+struct OpenStripe {
+    parity_file: Arc<dyn DiskFile>,
+    stripe: Stripe,
+    /// The offset in the covered file at which it ends.
+    end: u64,
+}
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Stripe {
@@ -36,6 +49,35 @@ struct Stripe {
     checksums: Vec<u32>,
     /// The XOR of the blocks of each column.
     parity: Vec<u8>,
+}
+
+impl ParityLock {
+    /// The guard holds the number of acquisitions so far.
+    pub fn lock(&self) -> MutexGuard<'_, u64> {
+        let mut acquisition_count = self.0.lock();
+        *acquisition_count += 1;
+        acquisition_count
+    }
+}
+
+impl ParityAppender {
+    /// As [`append_parity`]. `lock` must be the segment's own, unless `offset` is 0.
+    pub fn append_bytes(
+        &self,
+        disk: &dyn Disk,
+        name: &str,
+        file: &dyn DiskFile,
+        offset: u64,
+        bytes: &[u8],
+        lock: &ParityLock,
+    ) {
+        let (acquisition_count, mut cached) = (lock.lock(), self.0.lock());
+        // Any other holder of the lock may have changed the stripe.
+        let open_stripe =
+            cached.take().filter(|(count, open)| count + 1 == *acquisition_count && open.end == offset);
+        let result = append_stripes(disk, name, file, offset, bytes, open_stripe.map(|(_, open)| open));
+        *cached = result.ok().flatten().filter(|_| offset > 0).map(|open| (*acquisition_count, open));
+    }
 }
 
 impl Stripe {
@@ -173,32 +215,44 @@ fn count_parity_bytes(file_length: u64) -> u64 {
 }
 
 /// Covers `bytes`, which were appended at `offset` of `file`, whose name is `name`.
-pub(super) fn append_parity(
+pub(super) fn append_parity(disk: &dyn Disk, name: &str, file: &dyn DiskFile, offset: u64, bytes: &[u8]) {
+    let _ = append_stripes(disk, name, file, offset, bytes, None);
+}
+
+/// `open_stripe` ends at `offset`. After a failure, such as on a full disk, the next update or start covers the missing bytes.
+fn append_stripes(
     disk: &dyn Disk,
     name: &str,
     file: &dyn DiskFile,
     mut offset: u64,
     mut bytes: &[u8],
-) {
-    update_parity_file(disk, name, offset == 0, |parity_file| {
-        while !bytes.is_empty() {
-            let start = offset - offset % STRIPE_BYTES;
-            let (part, rest) = bytes.split_at(bytes.len().min((start + STRIPE_BYTES - offset) as usize));
-            let mut stripe =
-                if offset == start { Stripe::default() } else { Stripe::load(parity_file, start) };
-            stripe.cover_offsets(file, start..offset)?;
-            stripe.append_bytes(part);
-            stripe.store(parity_file, start)?;
-            (offset, bytes) = (offset + part.len() as u64, rest);
-        }
-        Ok(())
-    });
+    open_stripe: Option<OpenStripe>,
+) -> io::Result<Option<OpenStripe>> {
+    let (parity_file, mut last_stripe) = match open_stripe {
+        Some(OpenStripe { parity_file, stripe, .. }) => (parity_file, Some(stripe)),
+        None => (open_parity_file(disk, name, offset == 0)?, None),
+    };
+    while !bytes.is_empty() {
+        let start = offset - offset % STRIPE_BYTES;
+        let (part, rest) = bytes.split_at(bytes.len().min((start + STRIPE_BYTES - offset) as usize));
+        let load_stripe =
+            || if offset == start { Stripe::default() } else { Stripe::load(&*parity_file, start) };
+        let mut stripe = last_stripe.unwrap_or_else(load_stripe);
+        stripe.cover_offsets(file, start..offset)?;
+        stripe.append_bytes(part);
+        stripe.store(&*parity_file, start)?;
+        (offset, bytes) = (offset + part.len() as u64, rest);
+        last_stripe = (!offset.is_multiple_of(STRIPE_BYTES)).then_some(stripe);
+    }
+    Ok(last_stripe.map(|stripe| OpenStripe { parity_file, stripe, end: offset }))
 }
 
 /// Covers exactly the first `length` bytes of the file `name`, after a crash, a truncation or an upgrade.
 pub(crate) fn complete_parity(disk: &dyn Disk, name: &str, length: u64) {
     let Ok(file) = disk.open_file(name) else { return };
-    update_parity_file(disk, name, false, |parity_file| {
+    // After a failure, such as on a full disk, the next update or start covers the missing bytes.
+    let _ = open_parity_file(disk, name, false).and_then(|parity_file| {
+        let parity_file = &*parity_file;
         let mut is_truncated = parity_file.read_at(&mut [0], count_parity_bytes(length)).is_ok();
         if is_truncated {
             parity_file.truncate(count_parity_bytes(length))?;
@@ -287,19 +341,12 @@ pub(super) fn remove_parity(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     }
 }
 
-/// After a failure, such as on a full disk, the next update or start covers the missing bytes.
-fn update_parity_file(
-    disk: &dyn Disk,
-    name: &str,
-    is_new: bool,
-    write_stripes: impl FnOnce(&dyn DiskFile) -> io::Result<()>,
-) {
+fn open_parity_file(disk: &dyn Disk, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
     let name = get_parity_name(name);
-    let file = match if is_new { Err(ErrorKind::NotFound.into()) } else { disk.open_file(&name) } {
+    match if is_new { Err(ErrorKind::NotFound.into()) } else { disk.open_file(&name) } {
         Err(error) if error.kind() == ErrorKind::NotFound => disk.create_file(&name),
         result => result,
-    };
-    let _ = file.and_then(|file| write_stripes(&*file));
+    }
 }
 
 fn list_stripe_starts(offsets: Range<u64>) -> impl Iterator<Item = u64> {
@@ -379,6 +426,25 @@ mod tests {
             assert!(read_after_damage(&disk, &[offset]) == expected, "offset {offset}");
         }
         assert!(read_after_damage(&disk, &[0, 2 * BLOCK_BYTES]).starts_with(&[7; BLOCK_BYTES]));
+    }
+
+    #[test]
+    fn an_append_keeps_the_changes_of_a_hole_punch_to_its_stripe() {
+        let (disk, mut expected) = (MemoryDisk::new(0), vec![0; LENGTH]);
+        ChaCha8Rng::seed_from_u64(0).fill_bytes(&mut expected);
+        disk.allow_parity_files();
+        let (file, appender, lock) =
+            (disk.create_file("data").unwrap(), ParityAppender::default(), ParityLock::default());
+        for offset in (0..LENGTH).step_by(50_000) {
+            let part = &expected[offset..LENGTH.min(offset + 50_000)];
+            file.write_at(part, offset as u64).unwrap();
+            appender.append_bytes(&disk, "data", &*file, offset as u64, part, &lock);
+            if offset == 200_000 {
+                expected[65_536..131_072].fill(0);
+                punch_holes(&disk, "data", &*file, std::slice::from_ref(&(65_536..131_072)), &lock).unwrap();
+            }
+        }
+        assert!(read_after_damage(&disk, &[100, STRIPE_BYTES as usize + 100_000]) == expected);
     }
 
     #[test]
