@@ -79,10 +79,14 @@ impl LocalShard {
     pub(super) fn start_fetch(&mut self, context: &mut Context) {
         let Some(counter) = self.catch_up.get_missing_counter() else { return };
         let last_counter = self.get_last_counter(context);
-        if Some(counter) <= last_counter || self.role.is_writer() || self.has_stopped_fetching(context) {
+        let importer = self.describe_importer(context);
+        if Some(counter) <= last_counter
+            || self.role.is_writer()
+            || self.disk_space.has_stopped_fetching(context, importer)
+        {
             return self.catch_up.close_gap();
         }
-        if self.awaits_size_poll(context) {
+        if self.disk_space.awaits_size_poll(context, importer) {
             return;
         }
         let is_urgent = self.is_owner(context) || self.is_recovering() || !self.has_base(context);
@@ -171,7 +175,11 @@ impl LocalShard {
             last_entry: self.get_last_entry(context),
             with_values: !self.is_owner(context),
             resume_point: context.ledger.get_resume_point(&self.shard.id).cloned(),
-            byte_count_limit: self.start_size_poll(context),
+            byte_count_limit: self.disk_space.start_size_poll(
+                context,
+                self.describe_importer(context),
+                &self.anti_entropy.reports,
+            ),
         };
         self.record_request(context, request.id, source, 0);
         context.probe_node(source);
@@ -328,8 +336,10 @@ impl LocalShard {
     ) -> Result<bool, String> {
         let tree_root = (index == 0).then(|| self.verify_transfer_target(context, &target));
         let tree_root = tree_root.transpose().map_err(|error| error.to_string())?;
-        if !self.admit_page(
+        if !self.disk_space.admit_page(
             context,
+            self.describe_importer(context),
+            &self.anti_entropy.reports,
             &page,
             tree_root.as_ref().map(|root| (root, target.certified.head.counter)),
         ) {

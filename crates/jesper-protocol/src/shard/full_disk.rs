@@ -9,8 +9,8 @@ use crate::{MILLISECOND, context::Context, message::Report};
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 
 pub(super) struct DiskSpace {
-    shard_id: ShardId,
-    owner: LabId,
+    pub shard_id: ShardId,
+    pub owner: LabId,
     /// The size of the last commit that this replica tried to replay.
     needed_bytes: u64,
     /// True while this replica replays commits that the shard cannot certify without it.
@@ -66,7 +66,8 @@ impl LocalShard {
 
     /// Returns whether this node reports a full disk to the shard's members.
     pub fn lacks_space(&self, context: &Context) -> bool {
-        self.disk_space.is_full(context) || self.lacks_import_space(context)
+        self.disk_space.is_full(context)
+            || self.disk_space.lacks_import_space(context, self.describe_importer(context))
     }
 
     /// Tells the writer of a change. Otherwise each idle shard's next commits would take a part of the reserve.

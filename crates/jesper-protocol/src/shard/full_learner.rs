@@ -4,12 +4,14 @@
 //! gets a purge only by a transfer, so one that shrinks the shard needs no free space. If even that one does not fit, the
 //! replica erases its copy first.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use jesper_store::{Ledger, TransferPage};
 use jesper_tree::{Summary, verify_proof};
 use jesper_types::{Counter, Hash, Member, NodeId, Query, ShardId, Timestamp};
 
-use super::{LocalShard, placement::is_permanently_removed, quota::measure_tree_load};
-use crate::{SECOND, context::Context, unlogged_heads::HeadSource};
+use super::{LocalShard, full_disk::DiskSpace, placement::is_permanently_removed, quota::measure_tree_load};
+use crate::{SECOND, context::Context, message::Report, unlogged_heads::HeadSource};
 
 /// Doubles with each failure, so that transfers which fit only one at a time stop colliding.
 const MIN_RETRY_DELAY: u64 = SECOND;
@@ -24,6 +26,16 @@ const FULL_CANDIDATE_DELAY: u64 = 15 * SECOND;
 const ERASURE_DELAY: u64 = 5 * SECOND;
 /// An older report does not justify an erasure, because the shard may have grown since.
 const MAX_ERASURE_REPORT_AGE: u64 = SECOND;
+
+type Reports = BTreeMap<NodeId, (Arc<Report>, Timestamp)>;
+
+/// The state of the node that would import.
+#[derive(Clone, Copy)]
+pub(super) struct Importer {
+    is_candidate: bool,
+    is_replica: bool,
+    is_importing: bool,
+}
 
 #[derive(Default)]
 pub(super) struct ImportSpace {
@@ -80,23 +92,25 @@ impl ImportSpace {
     }
 }
 
-impl LocalShard {
+impl DiskSpace {
     /// Returns whether `page` may be imported. `target` is the target's tree root and counter, for a transfer's first page.
-    pub(super) fn admit_page(
+    pub fn admit_page(
         &mut self,
         context: &Context,
+        importer: Importer,
+        reports: &Reports,
         page: &TransferPage,
         target: Option<(&Hash, Counter)>,
     ) -> bool {
-        let is_delayed = !self.role.is_candidate() && self.is_import_delayed(context);
-        let space = &mut self.disk_space.import;
+        let is_delayed = !importer.is_candidate && self.is_import_delayed(context);
+        let space = &mut self.import;
         if let Some((tree_root, counter)) = target {
             let proved = verify_proof(tree_root, &Query::for_summary(), &page.summary_proof);
             space
                 .candidate_since
                 .take_if(|_| context.has_elapsed(space.started_at, FULL_CANDIDATE_DELAY / 2));
             space.candidate_since =
-                space.candidate_since.or(Some(context.now)).filter(|_| self.role.is_candidate());
+                space.candidate_since.or(Some(context.now)).filter(|_| importer.is_candidate);
             space.target_summary = proved.ok().map(|proved| proved.summary());
             space.target_counter = space.target_summary.map(|_| counter);
             (space.imported_bytes, space.started_at, space.is_early_retry) = (0, context.now, is_delayed);
@@ -113,17 +127,93 @@ impl LocalShard {
         // No purge applies without a writer.
         let is_last_candidate =
             space.candidate_since.is_some_and(|time| context.has_elapsed(time, FULL_CANDIDATE_DELAY))
-                && !self.has_reachable_writer(context);
-        let is_shrinking = self.is_shrinking_import(context);
-        if self.disk_space.has_space(context, needed_bytes)
+                && !has_reachable_writer(context, reports);
+        let is_shrinking = self.is_shrinking_import(context, importer);
+        if self.has_space(context, needed_bytes)
             || (is_last_candidate || is_shrinking) && context.ledger.has_shrinking_import_space(byte_count)
         {
             return true;
         }
-        if !context.ledger.has_shard_space(&self.shard.id, needed_bytes) {
-            self.disk_space.import.record_failure(context.now, is_shrinking);
+        if !context.ledger.has_shard_space(&self.shard_id, needed_bytes) {
+            self.import.record_failure(context.now, is_shrinking);
         }
         false
+    }
+
+    /// Returns whether a transfer has failed, and its target does not fit although no garbage remains to be freed.
+    fn exceeds_reclaimed_space(&self, context: &Context) -> bool {
+        let space = &self.import;
+        let (Some(failed), Some(target)) = (&space.failed_import, space.target_summary) else { return false };
+        !context.ledger.may_reclaim_space()
+            && !context.ledger.has_shard_space(&self.shard_id, failed.byte_count.max(target.byte_count))
+    }
+
+    /// Returns whether the last state transfer did not fit, and another one of that size must wait.
+    pub fn lacks_import_space(&self, context: &Context, importer: Importer) -> bool {
+        self.is_import_delayed(context) && !importer.is_importing
+    }
+
+    /// Returns whether this node fetches nothing for lack of space. A candidate's and a replica's attempts continue.
+    pub fn has_stopped_fetching(&self, context: &Context, importer: Importer) -> bool {
+        self.lacks_import_space(context, importer) && !importer.is_candidate && !importer.is_replica
+    }
+
+    pub fn awaits_size_poll(&self, context: &Context, importer: Importer) -> bool {
+        self.lacks_import_space(context, importer)
+            && !importer.is_candidate
+            && !context.has_elapsed(self.import.started_at, SIZE_POLL_INTERVAL)
+    }
+
+    /// Returns the size below which a fetch's target must be, if neither [`Self::admit_page`] nor
+    /// [`LocalShard::erase_obsolete_copy`] could use any other.
+    pub fn start_size_poll(
+        &mut self,
+        context: &Context,
+        importer: Importer,
+        reports: &Reports,
+    ) -> Option<u64> {
+        if importer.is_candidate || !self.is_import_delayed(context) {
+            return None;
+        }
+        self.import.started_at = context.now;
+        let space = &self.import;
+        let retry_limit = space.failed_import.as_ref()?.target_bytes;
+        if reports.values().all(|(report, _)| report.get_last_counter() <= space.target_counter) {
+            return Some(retry_limit);
+        }
+        // An erasure needs the summary of the current head.
+        Some(retry_limit.max(context.ledger.get_summary(&self.shard_id).byte_count.saturating_add(1)))
+    }
+
+    fn is_import_delayed(&self, context: &Context) -> bool {
+        self.import.failed_import.as_ref().is_some_and(|failed| {
+            let delay =
+                if failed.has_space(context, &self.shard_id) { failed.retry_delay } else { MAX_RETRY_DELAY };
+            !context.has_elapsed(failed.failed_at, delay)
+        })
+    }
+
+    /// Returns whether the current transfer raises neither the shard's charge nor a load that is past its limit.
+    fn is_shrinking_import(&self, context: &Context, importer: Importer) -> bool {
+        let held = context.ledger.get_summary(&self.shard_id);
+        self.import.target_summary.is_some_and(|target| {
+            // A full learner must not become the replica of an empty shard.
+            (target.byte_count < held.byte_count
+                || target.byte_count == held.byte_count && importer.is_replica)
+                && self.owner != context.me.node.lab
+                && (!context.budgets.owner_loads.is_past_limit(&self.owner)
+                    || measure_tree_load(target) <= measure_tree_load(held))
+        })
+    }
+}
+
+impl LocalShard {
+    pub(super) fn describe_importer(&self, context: &Context) -> Importer {
+        Importer {
+            is_candidate: self.role.is_candidate(),
+            is_replica: self.get_replica_index(context).is_some(),
+            is_importing: self.catch_up.is_importing(),
+        }
     }
 
     /// Erases this replica's copy if a smaller state does not fit beside it. A transfer frees space only when it is
@@ -135,13 +225,13 @@ impl LocalShard {
     pub(super) fn erase_obsolete_copy(&mut self, context: &mut Context) {
         if !self.recovery.is_log_unverified()
             || self.get_replica_index(context).is_none()
-            || self.exceeds_reclaimed_space(context)
+            || self.disk_space.exceeds_reclaimed_space(context)
         {
             context.ledger.release_reservation(&self.shard.id);
         }
         let space = &self.disk_space.import;
         let (Some(failed), Some(target)) = (&space.failed_import, space.target_counter) else { return };
-        let is_blocked = self.is_shrinking_import(context)
+        let is_blocked = self.disk_space.is_shrinking_import(context, self.describe_importer(context))
             && context.has_elapsed(failed.failed_at, ERASURE_DELAY)
             && !context.ledger.may_reclaim_space()
             && !failed.has_space(context, &self.shard.id)
@@ -179,79 +269,16 @@ impl LocalShard {
         }
     }
 
-    /// Returns whether a transfer has failed, and its target does not fit although no garbage remains to be freed.
-    fn exceeds_reclaimed_space(&self, context: &Context) -> bool {
-        let space = &self.disk_space.import;
-        let (Some(failed), Some(target)) = (&space.failed_import, space.target_summary) else { return false };
-        !context.ledger.may_reclaim_space()
-            && !context.ledger.has_shard_space(&self.shard.id, failed.byte_count.max(target.byte_count))
-    }
-
-    /// Returns whether the last state transfer did not fit, and another one of that size must wait.
-    pub(super) fn lacks_import_space(&self, context: &Context) -> bool {
-        self.is_import_delayed(context) && !self.catch_up.is_importing()
-    }
-
-    /// Returns whether this node fetches nothing for lack of space. A candidate's and a replica's attempts continue.
-    pub(super) fn has_stopped_fetching(&self, context: &Context) -> bool {
-        self.lacks_import_space(context)
-            && !self.role.is_candidate()
-            && self.get_replica_index(context).is_none()
-    }
-
-    pub(super) fn awaits_size_poll(&self, context: &Context) -> bool {
-        self.lacks_import_space(context)
-            && !self.role.is_candidate()
-            && !context.has_elapsed(self.disk_space.import.started_at, SIZE_POLL_INTERVAL)
-    }
-
-    /// Returns the size below which a fetch's target must be, if neither [`Self::admit_page`] nor
-    /// [`Self::erase_obsolete_copy`] could use any other.
-    pub(super) fn start_size_poll(&mut self, context: &Context) -> Option<u64> {
-        if self.role.is_candidate() || !self.is_import_delayed(context) {
-            return None;
-        }
-        self.disk_space.import.started_at = context.now;
-        let space = &self.disk_space.import;
-        let retry_limit = space.failed_import.as_ref()?.target_bytes;
-        if self.list_nodes_ahead_of(space.target_counter).is_empty() {
-            return Some(retry_limit);
-        }
-        // An erasure needs the summary of the current head.
-        Some(retry_limit.max(context.ledger.get_summary(&self.shard.id).byte_count.saturating_add(1)))
-    }
-
     /// Returns the other node that placement allows in the lab of the first full one among `learners`.
     pub(super) fn find_substitute_learner(&self, context: &Context, learners: &[Member]) -> Option<NodeId> {
         let mut full_learners = learners.iter().filter(|learner| self.has_full_disk(learner));
         full_learners.find_map(|learner| self.find_other_candidate(context, learner.node))
     }
+}
 
-    /// Returns whether the latest reported head is from another node that is up.
-    fn has_reachable_writer(&self, context: &Context) -> bool {
-        let heads = self.anti_entropy.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
-        let writer = heads.max_by_key(|head| head.counter).map(|head| head.signer.node);
-        writer.is_some_and(|node| node != context.me.node && !context.is_down(&node))
-    }
-
-    fn is_import_delayed(&self, context: &Context) -> bool {
-        self.disk_space.import.failed_import.as_ref().is_some_and(|failed| {
-            let delay =
-                if failed.has_space(context, &self.shard.id) { failed.retry_delay } else { MAX_RETRY_DELAY };
-            !context.has_elapsed(failed.failed_at, delay)
-        })
-    }
-
-    /// Returns whether the current transfer raises neither the shard's charge nor a load that is past its limit.
-    fn is_shrinking_import(&self, context: &Context) -> bool {
-        let held = context.ledger.get_summary(&self.shard.id);
-        self.disk_space.import.target_summary.is_some_and(|target| {
-            // A full learner must not become the replica of an empty shard.
-            (target.byte_count < held.byte_count
-                || target.byte_count == held.byte_count && self.get_replica_index(context).is_some())
-                && !self.is_owner(context)
-                && (!context.budgets.owner_loads.is_past_limit(&self.descriptor().owner)
-                    || measure_tree_load(target) <= measure_tree_load(held))
-        })
-    }
+/// Returns whether the latest reported head is from another node that is up.
+fn has_reachable_writer(context: &Context, reports: &Reports) -> bool {
+    let heads = reports.values().filter_map(|(report, _)| report.last_head.as_ref());
+    let writer = heads.max_by_key(|head| head.counter).map(|head| head.signer.node);
+    writer.is_some_and(|node| node != context.me.node && !context.is_down(&node))
 }
