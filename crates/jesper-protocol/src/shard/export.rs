@@ -70,6 +70,73 @@ impl Exports {
             .for_each(|transfer| context.ledger.end_export(transfer.export));
     }
 
+    pub fn advance(&mut self, context: &mut Context, shard: &Shard) {
+        let mut nodes = Vec::from_iter(self.0.iter().map(|(node, transfer)| (transfer.active_at, *node)));
+        nodes.sort_unstable();
+        for (active_at, node) in nodes {
+            if context.has_elapsed(active_at, EXPORT_TIMEOUT) {
+                self.cancel(context, &node);
+            }
+            self.send_pages(context, shard, node);
+        }
+    }
+
+    pub fn handle_fetch_more(
+        &mut self,
+        context: &mut Context,
+        shard: &Shard,
+        from: NodeId,
+        id: u64,
+        page_index: u64,
+    ) {
+        if let Some(transfer) = self.0.get_mut(&from).filter(|transfer| transfer.id == id) {
+            while transfer.unacknowledged_bytes.len() as u64 > transfer.next_index.saturating_sub(page_index)
+            {
+                transfer.unacknowledged_bytes.pop_front();
+            }
+            self.send_pages(context, shard, from);
+        }
+    }
+
+    fn send_pages(&mut self, context: &mut Context, shard: &Shard, to: NodeId) {
+        let missing_copy_count =
+            shard.descriptor.replicas.iter().filter(|replica| context.is_down(&replica.node)).count();
+        while let Some(transfer) = self.0.get_mut(&to)
+            && transfer.can_send_page(context, shard.id, &to)
+            && (context.budgets.exported_item_count < MAX_ITEMS_PER_PAGE
+                || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
+        {
+            context.ledger.begin_deferral();
+            let page = context.ledger.export_page(&mut transfer.export);
+            transfer.ticket = context.ledger.end_deferral(ReadAccount::Transfer(to.lab), Some(shard.id));
+            if page.as_ref().is_err_and(|error| error.is_deferred()) {
+                return;
+            }
+            let (id, index) = (transfer.id, transfer.next_index);
+            (transfer.next_index, transfer.active_at) = (index + 1, context.now);
+            let (reply, is_last) = match page {
+                Ok(page) => {
+                    let byte_count = page.byte_count();
+                    transfer.unacknowledged_bytes.push_back(byte_count);
+                    context.budgets.exported_item_count += page.items.len();
+                    if transfer.has_values {
+                        context.budgets.transfer.record_page(to.lab, byte_count, missing_copy_count);
+                    }
+                    let is_last = page.is_last;
+                    (
+                        FetchReply::Page { index, target: transfer.target.clone(), page: Box::new(page) },
+                        is_last,
+                    )
+                }
+                Err(_) => (FetchReply::Refused, true),
+            };
+            if is_last {
+                self.cancel(context, &to);
+            }
+            context.send_shard_message(to, shard.id, ShardMessage::Fetched { id, reply });
+        }
+    }
+
     fn cancel(&mut self, context: &mut Context, node: &NodeId) {
         if let Some(transfer) = self.0.remove(node) {
             context.ledger.end_export(transfer.export);
@@ -92,18 +159,6 @@ impl LocalShard {
     /// Returns whether a page waits for nothing but the next flush.
     pub fn has_pending_page(&self, context: &Context) -> bool {
         self.exports.0.iter().any(|(node, transfer)| transfer.can_send_page(context, self.shard.id, node))
-    }
-
-    pub(super) fn advance_exports(&mut self, context: &mut Context) {
-        let mut nodes =
-            Vec::from_iter(self.exports.0.iter().map(|(node, transfer)| (transfer.active_at, *node)));
-        nodes.sort_unstable();
-        for (active_at, node) in nodes {
-            if context.has_elapsed(active_at, EXPORT_TIMEOUT) {
-                self.exports.cancel(context, &node);
-            }
-            self.send_pages(context, node);
-        }
     }
 
     pub(super) fn handle_fetch(&mut self, context: &mut Context, from: NodeId, request: FetchRequest) {
@@ -159,12 +214,15 @@ impl LocalShard {
                     ticket: None,
                 };
                 self.exports.0.insert(from, transfer);
-                return self.send_pages(context, from);
+                return self.exports.send_pages(context, &self.shard, from);
             }
             _ => FetchReply::Refused,
         };
-        let reply =
-            if self.has_withheld_value(context, from.lab, &reply) { FetchReply::Refused } else { reply };
+        let reply = if has_withheld_value(context, self.shard.id, from.lab, &reply) {
+            FetchReply::Refused
+        } else {
+            reply
+        };
         if self.has_unrepairable_tail(context) {
             self.recovery.record_rollback_proof();
         }
@@ -173,74 +231,10 @@ impl LocalShard {
         self.send_message(context, from, ShardMessage::Fetched { id: request.id, reply });
     }
 
-    pub(super) fn handle_fetch_more(
-        &mut self,
-        context: &mut Context,
-        from: NodeId,
-        id: u64,
-        page_index: u64,
-    ) {
-        if let Some(transfer) = self.exports.0.get_mut(&from).filter(|transfer| transfer.id == id) {
-            while transfer.unacknowledged_bytes.len() as u64 > transfer.next_index.saturating_sub(page_index)
-            {
-                transfer.unacknowledged_bytes.pop_front();
-            }
-            self.send_pages(context, from);
-        }
-    }
-
     /// Returns whether a stalled writer cannot read an uncertified commit, of which it may hold the only copy.
     pub(super) fn has_unrepairable_tail(&self, context: &Context) -> bool {
         self.role.as_writer().is_some_and(|writer| writer.is_stalled(context))
             && self.list_tail_heads(context).any(|head| self.read_tail_commit(context, head).is_none())
-    }
-
-    fn has_withheld_value(&self, context: &Context, lab: LabId, reply: &FetchReply) -> bool {
-        let FetchReply::Tail { commits, .. } = reply else { return false };
-        let mutations = commits.iter().flat_map(|(commit, _)| commit.body.mutations());
-        context
-            .peers
-            .withheld_values
-            .contains_any((self.shard.id, lab), mutations.map(|mutation| hash_value(mutation.value())))
-    }
-
-    fn send_pages(&mut self, context: &mut Context, to: NodeId) {
-        let missing_copy_count =
-            self.descriptor().replicas.iter().filter(|replica| context.is_down(&replica.node)).count();
-        while let Some(transfer) = self.exports.0.get_mut(&to)
-            && transfer.can_send_page(context, self.shard.id, &to)
-            && (context.budgets.exported_item_count < MAX_ITEMS_PER_PAGE
-                || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
-        {
-            context.ledger.begin_deferral();
-            let page = context.ledger.export_page(&mut transfer.export);
-            transfer.ticket = context.ledger.end_deferral(ReadAccount::Transfer(to.lab), Some(self.shard.id));
-            if page.as_ref().is_err_and(|error| error.is_deferred()) {
-                return;
-            }
-            let (id, index) = (transfer.id, transfer.next_index);
-            (transfer.next_index, transfer.active_at) = (index + 1, context.now);
-            let (reply, is_last) = match page {
-                Ok(page) => {
-                    let byte_count = page.byte_count();
-                    transfer.unacknowledged_bytes.push_back(byte_count);
-                    context.budgets.exported_item_count += page.items.len();
-                    if transfer.has_values {
-                        context.budgets.transfer.record_page(to.lab, byte_count, missing_copy_count);
-                    }
-                    let is_last = page.is_last;
-                    (
-                        FetchReply::Page { index, target: transfer.target.clone(), page: Box::new(page) },
-                        is_last,
-                    )
-                }
-                Err(_) => (FetchReply::Refused, true),
-            };
-            if is_last {
-                self.exports.cancel(context, &to);
-            }
-            self.send_message(context, to, ShardMessage::Fetched { id, reply });
-        }
     }
 
     /// Reads only the commits that the reply holds, because a tail can be 24 times as large.
@@ -281,4 +275,13 @@ impl LocalShard {
         }
         FetchReply::Tail { commits, omitted, anchor, certified: self.get_certified(context).cloned() }
     }
+}
+
+fn has_withheld_value(context: &Context, shard: ShardId, lab: LabId, reply: &FetchReply) -> bool {
+    let FetchReply::Tail { commits, .. } = reply else { return false };
+    let mutations = commits.iter().flat_map(|(commit, _)| commit.body.mutations());
+    context
+        .peers
+        .withheld_values
+        .contains_any((shard, lab), mutations.map(|mutation| hash_value(mutation.value())))
 }

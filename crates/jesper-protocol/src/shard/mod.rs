@@ -204,7 +204,7 @@ impl LocalShard {
             ShardMessage::Promise(promise) => self.handle_promise(context, gossip, *promise),
             ShardMessage::Fetch(request) => self.handle_fetch(context, from, request),
             ShardMessage::FetchMore { id, page_index } => {
-                self.handle_fetch_more(context, from, id, page_index)
+                self.exports.handle_fetch_more(context, &self.shard, from, id, page_index)
             }
             ShardMessage::Fetched { id, reply } => self.handle_fetched(context, gossip, from, id, reply),
             ShardMessage::Learn => self.handle_learn(context),
@@ -235,7 +235,7 @@ impl LocalShard {
         self.advance_handover(context);
         self.route_writes(context);
         self.serve_waiting_reads(context);
-        self.advance_exports(context);
+        self.exports.advance(context, &self.shard);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
