@@ -38,6 +38,10 @@ pub(crate) struct Lease {
     own_lab_requested_at: Timestamp,
     /// The time of the first request since a directory node of the own lab last answered.
     own_lab_silent_since: Option<Timestamp>,
+    /// Per set of replicas: how many of them half of the directory nodes knew to be retired, and when. Shards with the
+    /// same replicas share the wait, or each successor of an uncertified split would repeat it.
+    witnessed_retirements: BTreeMap<[Member; REPLICA_COUNT], (usize, Timestamp)>,
+    has_warned: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +62,8 @@ impl Lease {
             directory_nodes: BTreeMap::new(),
             own_lab_requested_at: 0,
             own_lab_silent_since: None,
+            witnessed_retirements: BTreeMap::new(),
+            has_warned: false,
         }
     }
 }
@@ -78,7 +84,30 @@ impl Context {
         self.has_lease() && self.has_elapsed(self.lease.started_at, self.membership.get_lease_period_us())
     }
 
+    /// Call it once half of the directory nodes know of the retired replicas of `descriptor`. None then renews its lease.
+    pub fn start_lease_wait(&mut self, descriptor: &Descriptor) {
+        let retired_count = self.count_retired_replicas(descriptor);
+        self.lease.witnessed_retirements.insert(descriptor.replicas, (retired_count, self.now));
+    }
+
+    /// Returns the time until no retired replica of `descriptor` has a lease, or `None` if that wait has not started.
+    pub fn get_remaining_lease_wait(&self, descriptor: &Descriptor) -> Option<u64> {
+        let &(retired_count, time) = self.lease.witnessed_retirements.get(&descriptor.replicas)?;
+        (retired_count == self.count_retired_replicas(descriptor))
+            .then(|| (time + self.membership.get_lease_wait_us()).saturating_sub(self.now))
+    }
+
+    pub fn count_retired_replicas(&self, descriptor: &Descriptor) -> usize {
+        descriptor.replicas.iter().filter(|replica| self.membership.is_retired(&replica.node)).count()
+    }
+
     pub fn renew_lease(&mut self) {
+        let is_overdue = !self.has_lease() && self.has_elapsed(self.lease.started_at, URGENT_DURATION);
+        if !std::mem::replace(&mut self.lease.has_warned, is_overdue) && is_overdue {
+            tracing::warn!(
+                "this node's replicas join no quorums until more than half of the directory nodes answer"
+            );
+        }
         let renewal_interval = self.membership.get_lease_period_us() / RENEWAL_DIVISOR;
         let own_nodes = self.membership.list_directory_nodes(&self.me.node.lab);
         if own_nodes.contains(&self.me.node) {

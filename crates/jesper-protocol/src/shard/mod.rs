@@ -106,7 +106,6 @@ pub(crate) struct LocalShard {
     role: Role,
     /// The witnesses that this node collected before its latest term.
     witnesses: Vec<Signed<Witness>>,
-    witnessed_retirements: Option<witnesses::WitnessedRetirements>,
 }
 
 impl LocalShard {
@@ -141,7 +140,6 @@ impl LocalShard {
             queue: WriteQueue::default(),
             role: Role::Follower,
             witnesses: Vec::new(),
-            witnessed_retirements: None,
             shard,
         };
         gossip.list_evidence().for_each(|(evidence, _)| local.add_evidence(context, evidence));

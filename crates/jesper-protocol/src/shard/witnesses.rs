@@ -19,12 +19,6 @@ use crate::{SECOND, context::Context, message::ShardMessage};
 
 const WITNESS_TIMEOUT: u64 = 3 * SECOND;
 
-/// Shows that half of the directory nodes knew of `retired_count` retired replicas at `time`.
-pub(super) struct WitnessedRetirements {
-    retired_count: usize,
-    time: Timestamp,
-}
-
 impl LocalShard {
     /// Answers a request for a witness of `shard`, of which this node knows no seal.
     pub fn send_witness(context: &mut Context, to: NodeId, shard: &Shard) {
@@ -34,12 +28,7 @@ impl LocalShard {
         {
             return;
         }
-        let remaining_count = shard
-            .descriptor
-            .replicas
-            .iter()
-            .filter(|member| !is_permanently_removed(context, member))
-            .count() as u8;
+        let remaining_count = count_remaining_replicas(context, &shard.descriptor) as u8;
         let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.get_wall_time() };
         let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
         context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
@@ -57,13 +46,15 @@ impl LocalShard {
     pub(super) fn request_witnesses(&mut self, context: &mut Context) {
         self.start_lease_wait(context);
         let is_waiting = self.get_remaining_lease_wait(context) > Some(0);
-        let Some(election) = self.role.as_candidate().filter(|_| !is_waiting) else { return };
+        // Another shard may have started the wait, and a directory node may know this one's seal.
+        let is_due = |election: &&Election| !is_waiting || election.witnesses().is_empty();
+        let Some(election) = self.role.as_candidate().filter(is_due) else { return };
         let median_time = compute_median_time(context, election);
         for node in self.list_consulted_directories(context) {
             if !election
                 .witnesses()
                 .get(&node)
-                .is_some_and(|witness| self.is_usable_witness(context, witness, median_time))
+                .is_some_and(|witness| is_usable_witness(context, self.descriptor(), witness, median_time))
             {
                 context.probe_node(node);
                 self.send_message(context, node, ShardMessage::RequestWitness);
@@ -82,7 +73,7 @@ impl LocalShard {
         !nodes.is_empty()
             && (2 * silent.len() > nodes.len()
                 || reachable_labs.len() > tolerated_count
-                || self.awaits_lease_expiry(context)
+                || awaits_lease_expiry(context, self.descriptor())
                 || self.select_witnesses(context, election).len()
                     < context.membership.count_required_witnesses())
     }
@@ -94,7 +85,7 @@ impl LocalShard {
         let usable = election
             .witnesses()
             .values()
-            .filter(|witness| self.is_usable_witness(context, witness, median_time));
+            .filter(|witness| is_usable_witness(context, self.descriptor(), witness, median_time));
         let mut usable = Vec::from_iter(usable);
         usable.sort_by_key(|witness| may_be_unknown_to_peers(context, &witness.node));
         usable
@@ -105,54 +96,25 @@ impl LocalShard {
             .collect()
     }
 
-    /// Returns the time until no retired replica has a lease, or `None` if that wait has not started.
     pub(super) fn get_remaining_lease_wait(&self, context: &Context) -> Option<u64> {
-        let witnessed = self.witnessed_retirements.as_ref()?;
-        let end = witnessed.time + context.membership.get_lease_wait_us();
-        (witnessed.retired_count == self.count_retired_replicas(context))
-            .then(|| end.saturating_sub(context.now))
+        context.get_remaining_lease_wait(self.descriptor())
     }
 
-    /// Returns whether retired replicas could still form a read quorum with a former writer and a liar. A replica with a
-    /// new incarnation has ended its earlier one itself.
-    fn awaits_lease_expiry(&self, context: &Context) -> bool {
-        has_lost_replica_majority(context, self.descriptor())
-            && self.count_retired_replicas(context) + 2 >= QUORUM_SIZE
-            && self.get_remaining_lease_wait(context) != Some(0)
-            && is_enforced(Rule::AwaitLeaseExpiry)
-    }
-
-    /// A lease needs more than half of the directory nodes, so none is renewed once half know of the retirements.
-    fn start_lease_wait(&mut self, context: &Context) {
+    fn start_lease_wait(&self, context: &mut Context) {
         let Some(election) = self.role.as_candidate() else { return };
-        if !self.awaits_lease_expiry(context) || self.get_remaining_lease_wait(context).is_some() {
+        let descriptor = self.descriptor();
+        if !awaits_lease_expiry(context, descriptor) || self.get_remaining_lease_wait(context).is_some() {
             return;
         }
         let nodes = self.list_consulted_directories(context);
         let witnesses = nodes.iter().filter_map(|node| election.witnesses().get(node));
-        if 2 * witnesses.filter(|witness| self.covers_removals(context, witness)).count() >= nodes.len() {
-            let retired_count = self.count_retired_replicas(context);
-            self.witnessed_retirements = Some(WitnessedRetirements { retired_count, time: context.now });
+        if 2 * witnesses.filter(|witness| covers_removals(context, descriptor, witness)).count()
+            >= nodes.len()
+        {
+            context.start_lease_wait(descriptor);
             let wait_seconds = context.membership.get_lease_wait_us() / SECOND;
             tracing::warn!(shard = ?self.shard.id, wait_seconds, "a forced seal waits for the leases of retired replicas");
         }
-    }
-
-    fn count_retired_replicas(&self, context: &Context) -> usize {
-        self.descriptor()
-            .replicas
-            .iter()
-            .filter(|replica| context.membership.is_retired(&replica.node))
-            .count()
-    }
-
-    fn covers_removals(&self, context: &Context, witness: &Witness) -> bool {
-        usize::from(witness.remaining_count) <= self.list_remaining_replicas(context).count()
-    }
-
-    fn is_usable_witness(&self, context: &Context, witness: &Witness, median_time: Timestamp) -> bool {
-        self.covers_removals(context, witness)
-            && witness.signed_at.abs_diff(median_time) < MAX_WITNESS_SPREAD_US / 2
     }
 
     fn list_consulted_directories(&self, context: &Context) -> BTreeSet<NodeId> {
@@ -163,6 +125,33 @@ impl LocalShard {
             context.membership.list_labs().flat_map(|lab| context.membership.list_directory_nodes(&lab.id));
         nodes.filter(|node| *node != context.me.node).collect()
     }
+}
+
+/// Returns whether retired replicas could still form a read quorum with a former writer and a liar. A replica with a
+/// new incarnation has ended its earlier one itself.
+fn awaits_lease_expiry(context: &Context, descriptor: &Descriptor) -> bool {
+    has_lost_replica_majority(context, descriptor)
+        && context.count_retired_replicas(descriptor) + 2 >= QUORUM_SIZE
+        && context.get_remaining_lease_wait(descriptor) != Some(0)
+        && is_enforced(Rule::AwaitLeaseExpiry)
+}
+
+fn count_remaining_replicas(context: &Context, descriptor: &Descriptor) -> usize {
+    descriptor.replicas.iter().filter(|member| !is_permanently_removed(context, member)).count()
+}
+
+fn covers_removals(context: &Context, descriptor: &Descriptor, witness: &Witness) -> bool {
+    usize::from(witness.remaining_count) <= count_remaining_replicas(context, descriptor)
+}
+
+fn is_usable_witness(
+    context: &Context,
+    descriptor: &Descriptor,
+    witness: &Witness,
+    median_time: Timestamp,
+) -> bool {
+    covers_removals(context, descriptor, witness)
+        && witness.signed_at.abs_diff(median_time) < MAX_WITNESS_SPREAD_US / 2
 }
 
 /// Returns the median of one time per lab: that of a witness, or this node's clock for its own lab.

@@ -9,10 +9,11 @@ use jesper_types::{
     wire::{Request, Response},
 };
 
-use super::Roles;
+use super::{Roles, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
     config::Config,
+    liar::carries_commits,
     network::{Endpoint, Payload},
     scheduler::SECOND,
     simulation::Simulation,
@@ -23,6 +24,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restart_retired_replicas_beside_owner after use_twelve_labs,
     shorten_grace_before_retirement after use_long_grace,
     resume_paused_retired_replicas after use_twelve_labs,
+    await_leases_once_for_uncertified_split after use_long_grace,
     cut_off_shard_from_most_labs after use_twelve_labs,
     renew_leases_through_own_lab after use_large_labs,
 ];
@@ -105,6 +107,24 @@ pub fn resume_paused_retired_replicas(
     retire_and_write(simulation, &replicas[1..])?;
     simulation.run_for(paused_until.saturating_sub(simulation.scheduler.now + SECOND))?;
     require_refused_votes(simulation, &replicas[1..])
+}
+
+/// The first forced seal only certifies a split, whose halves have the same retired replicas and need their own.
+pub fn await_leases_once_for_uncertified_split(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.drop_messages_to(&replicas[2..], carries_commits);
+    split_first_shard(simulation, writers[0])?;
+    simulation.retire_nodes(&replicas[2..])?;
+    simulation.heal_network();
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.wait_until(SECOND, simulation.membership.get_lease_wait_us() + 30 * SECOND, |simulation| {
+        let successions = simulation.list_successions(&simulation.merge_directories()?);
+        let forced_count = successions.iter().filter(|succession| succession.is_forced()).count();
+        Ok((forced_count < 3).then(|| format!("{forced_count} of the three shards have a forced seal")))
+    })?;
+    simulation.finish_run()
 }
 
 /// A shard's members serve for most of the period without the other labs, then stop, and resume once those return.
