@@ -25,6 +25,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [possible-loss](possible-loss.md) | The client derives a possible loss from the lineage and refuses the range, so no node can hide one |
 | [leases](leases.md) | A replica votes only with a lease, so retired replicas that keep running serve no stale value |
 | [unverified-starts](unverified-starts.md) | Every start compares logs with peers, in place of four heuristics that each missed a rollback |
+| [index-copies](index-copies.md) | Only the writer and the standby keep an index; any other is dropped once all five replicas are ahead of it |
 | [clones](clones.md) | Of two processes with one key, only the one at the node's address stays active |
 | [spot-checks](spot-checks.md) | A secret sample, withheld on every path, exposes a replica that fetches what an audit asks for |
 

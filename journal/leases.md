@@ -65,3 +65,12 @@ The cost: a replica that restarts while it is cut off from half of the directory
 
 Every start now waits for the exchange, so a new process retries after 0.2 s instead of 1 s, with a doubling interval, and sends 16 requests per tick instead of two.
 With 180 directory nodes that is 0.6 s instead of 4.7 s (calculated).
+
+## One wait for shards with the same replicas
+
+Random seed 136 and mass-loss seed 31082 of commit b2f8aabb did not converge. They had looked like two bugs, and their traces show one. The remaining replicas held an uncertified seal, so the forced seal, after its wait,
+only certified that one. Its successors had the same retired replicas, and each started its own wait of 11 minutes.
+
+The wait now belongs to the node and the set of replicas. `await_leases_once_for_uncertified_split` fails on 4 of 4 seeds if the successors ignore their parent's wait.
+A wait per retired node would also cover other sets. It was not built: a witness states only how many replicas remain, not which, so its answer proves less for another set.
+A successor with other replicas, or with another candidate, therefore still waits again.

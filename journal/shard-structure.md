@@ -27,3 +27,16 @@ Before and after each of the four steps, the simulator printed identical totals 
 
 `LocalShard` is still one large type, and `Context` has as many public fields as before. `context` and the modules that
 add methods to it, such as `divergence` and `work_shares`, still import each other.
+
+## Recovery and the replica's status
+
+A model's review counted ten predicates in 23 files that implied a replica's status, and five booleans in `rejoin`.
+
+| Question | Chosen | Rejected without building it, and why |
+|---|---|---|
+| Who may receipt, promise or vote | `ReplicaStatus`, with five variants, which `Recovery` computes on each call | A stored status. The lease, the disk's space and the incarnation change without an event in the shard |
+| The booleans of a verification | One enum with four states. Only those combinations were reachable | |
+| The input of `Recovery` | `OwnLog`, an owned snapshot. A closure builds it, so a member that has passed its checks never does | A borrowed view, which would forbid sending while it lives. A view with all of `Context`, which would only rename the large type |
+
+The rules are unchanged, and now have unit tests without a pool. `Recovery` took 22 methods from `LocalShard`, `DiskSpace` 8, `Exports` 4, and the lease wait 4.
+About 45 of the rest only read the ledger and the descriptor. They could form one more type, but every file calls them.
