@@ -8,6 +8,9 @@ use crate::Meters;
 
 const MEASUREMENT_WINDOW: Duration = Duration::from_secs(1);
 
+/// The smoothed utilization is at most this far below the last window's, so that a saturation shows within two windows.
+const MAX_LAG: f64 = 0.15;
+
 pub struct CpuMonitor {
     window_started_at: Timestamp,
     idle_time: Option<Duration>,
@@ -35,7 +38,7 @@ impl CpuMonitor {
         let previous = std::mem::replace(&mut self.idle_time, meters.read_idle_time());
         let Some((first, last)) = previous.zip(self.idle_time) else { return false };
         let utilization = (1.0 - last.saturating_sub(first).div_duration_f64(elapsed)).max(0.0);
-        self.utilization = self.utilization.midpoint(utilization);
+        self.utilization = self.utilization.midpoint(utilization).max(utilization - MAX_LAG);
         true
     }
 }

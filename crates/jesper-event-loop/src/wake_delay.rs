@@ -36,7 +36,7 @@ impl WakeDelayMonitor {
     pub fn measure_delay(&mut self, now: Timestamp) -> u64 {
         if let Some(delay) = self.due_at.take().and_then(|due_at| now.checked_sub(due_at)) {
             let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
-            let weight = elapsed.saturating_sub(delay.saturating_sub(MAX_DELAY_WEIGHT));
+            let weight = if delay > MAX_DELAY_WEIGHT { MAX_DELAY_WEIGHT } else { elapsed };
             let share = weight as f64 / (weight + AVERAGING_TIME) as f64;
             self.mean_delay += (delay.min(MAX_DELAY) as f64 - self.mean_delay) * share;
         }

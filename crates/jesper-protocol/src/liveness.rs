@@ -18,7 +18,7 @@ const PROBE_TIMEOUT_TICKS: u64 = 8;
 const BACKGROUND_PROBE_TIMEOUT_TICKS: u64 = 50;
 const MAX_PING_INTERVAL_TICKS: u64 = 32;
 /// Messages from a peer that announced its shutdown do not mark it as up for this long.
-const SHUTDOWN_DURATION: u64 = SECOND;
+pub(crate) const SHUTDOWN_DURATION: u64 = SECOND;
 
 pub(crate) struct Liveness {
     own_lab: LabId,
@@ -44,6 +44,8 @@ struct Probe {
     tick_count: u64,
     is_background: bool,
     down_since: Option<Timestamp>,
+    /// Whether a connection has failed, or the peer has announced its shutdown.
+    has_failed: bool,
     left_at: Option<Timestamp>,
     /// Whether the peer's state was read since the last ping.
     is_observed: Cell<bool>,
@@ -77,6 +79,7 @@ impl Liveness {
         let probe = self.probes.entry(node).or_default();
         self.generation += u64::from(probe.down_since.is_none() && node.lab == self.own_lab);
         probe.down_since.get_or_insert(now);
+        probe.has_failed = true;
         self.last_contacts.remove(&node);
     }
 
@@ -102,6 +105,11 @@ impl Liveness {
         let probe = self.probes.get(node)?;
         probe.is_observed.set(true);
         probe.down_since
+    }
+
+    /// Returns since when `node` has been down, if only a timeout shows that.
+    pub fn get_timeout_time(&self, node: &NodeId) -> Option<Timestamp> {
+        self.probes.get(node).filter(|probe| !probe.has_failed)?.down_since
     }
 
     /// Returns whether the caller must send the first ping.

@@ -1,8 +1,6 @@
 //! Estimates how long input waits on this node's machine. Writers and replicas leave a machine where that is long
 //! (journal/writer-placement.md).
 
-#![allow(dead_code)]
-
 use jesper_types::Timestamp;
 
 use crate::{MILLISECOND, SECOND, message::MachineLoad, timer::has_elapsed};
@@ -15,6 +13,8 @@ const SERVICE_TIME: f64 = 1500.0;
 const MAX_CPU_PERCENT: f64 = 97.0;
 /// Single seconds vary by more than machines differ.
 const CPU_AVERAGING_TIME: u64 = 3 * SECOND;
+/// Up to this utilization the mean rises at once, so that saturating an idle machine shows as soon as any other.
+const UNQUEUED_CPU_PERCENT: u8 = 50;
 /// A younger process has not measured its machine yet.
 const MIN_UPTIME: u64 = 4 * SECOND;
 /// A writer's CPU time per commit and per update, in microseconds, including the kernel's time for the packets.
@@ -53,7 +53,8 @@ impl MachineMonitor {
         self.cpu_percent = cpu_percent;
         let elapsed = now.abs_diff(std::mem::replace(&mut self.ticked_at, now));
         let share = elapsed as f64 / (elapsed + CPU_AVERAGING_TIME) as f64;
-        self.mean_cpu_percent += (f64::from(self.cpu_percent) - self.mean_cpu_percent) * share;
+        self.mean_cpu_percent += (f64::from(cpu_percent) - self.mean_cpu_percent) * share;
+        self.mean_cpu_percent = self.mean_cpu_percent.max(f64::from(cpu_percent.min(UNQUEUED_CPU_PERCENT)));
         let is_slow = self.get_lasting_load().estimate_delay(0.0) >= SLOW_DELAY;
         if std::mem::replace(&mut self.is_slow, is_slow) != is_slow {
             self.changed_at = now;

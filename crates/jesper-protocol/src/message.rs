@@ -47,6 +47,11 @@ pub enum PeerMessage {
         assignments: Vec<WriterAssignment>,
         is_complete: bool,
     },
+    /// From a replica to the writer: the reads per second of each shard of a group that has too many.
+    ReadRates(
+        #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, (ShardId, u64), _>")]
+        Vec<(ShardId, u64)>,
+    ),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

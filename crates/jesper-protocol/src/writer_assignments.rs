@@ -3,8 +3,6 @@
 //! Whoever changes a group's writer tells the whole lab, and nodes compare their tables in pings. The assignment with the
 //! highest epoch wins. Nothing here is durable, and safety does not depend on it: terms fence writers.
 
-#![allow(dead_code)]
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::{Descriptor, NodeId, Timestamp, hash_value};

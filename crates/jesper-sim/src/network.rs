@@ -27,6 +27,8 @@ use crate::{
 const MAX_FAILURE_DETECTION_TIME: u64 = 2 * SECOND;
 const SITE_LINK_SPEEDUP: u64 = 30;
 const HANDSHAKE_ROUND_TRIPS: u64 = 2;
+/// Linux adds this to the round-trip time.
+const MIN_RETRANSMISSION_TIMEOUT: u64 = 200 * MILLISECOND;
 const MAX_REORDERING_DELAY: u64 = 500 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +71,8 @@ pub struct Network {
     pub rewrite: Option<PacketRewrite>,
     /// The probability of each of: losing a packet, reordering it, and duplicating a peer message.
     pub fault_probability: f64,
+    /// The probability that TCP retransmits a frame between two sites, which also delays the later ones.
+    pub retransmission_probability: f64,
     /// The probability of replacing an integer in a packet by an extreme value.
     pub mutation_probability: f64,
     /// The arrival time of the last packet on the control lane of each link that was ever used.
@@ -161,6 +165,13 @@ impl Simulation {
             && ![link, (link.1, link.0)].iter().any(|link| self.network.last_arrivals.contains_key(link))
         {
             arrival += HANDSHAKE_ROUND_TRIPS * 2 * latency;
+        }
+        if self.network.retransmission_probability > 0.0
+            && self.get_link_speedup(link) == 1
+            && self.rng.random_bool(self.network.retransmission_probability)
+        {
+            self.statistics.increment("retransmitted frames");
+            arrival += 2 * latency + MIN_RETRANSMISSION_TIMEOUT;
         }
         if is_duplicated && matches!(packet.payload, Payload::Peer(_)) {
             let delay = self.rng.random_range(0..MAX_REORDERING_DELAY);

@@ -91,6 +91,10 @@ pub enum Request {
     AcceptLoss {
         shard: ShardId,
     },
+    /// To the writer: starts to move half of the shard's replica group to a new group. Answered by `Done`.
+    DivideGroup {
+        shard: ShardId,
+    },
     /// To any member: asks for the highest counter that has been certified for at least `min_age` microseconds.
     Age {
         shard: ShardId,

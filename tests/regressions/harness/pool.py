@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -72,6 +73,16 @@ class Pool(NodeSet):
             if location["writer"] == location["preferred_writer"] and count_terms() == term_counts:
                 return
         require(False, f"the preferred node of {lab} is no stable writer: {location}, with the terms {term_counts}")
+
+    def find_successor(self, address):
+        """Returns the writer of `address` and the node that replaces it. That gets no write, so the shard returns at once."""
+        writer = self.locate_key(address)["writer"]
+        self.stop_node(writer, signal.SIGTERM)
+        require_within(lambda: self.locate_key(address)["writer"] != writer, 60, "the failover")
+        successor = self.locate_key(address)["writer"]
+        self.start_node(writer)
+        require_within(lambda: self.locate_key(address)["writer"] == writer, 90, "the first node's return")
+        return writer, successor
 
     def build_command(self, *arguments, **options):
         options = self.command_defaults | options

@@ -3,37 +3,20 @@
 Five replicas and the owner's third node stay healthy, so writes must make progress. With --control the disk does not hang.
 """
 
-import signal
 import time
 
 from regressions.harness.disk_faults import hang_disk
 from regressions.harness.network_faults import drop_incoming_packets
 from regressions.harness.pool import Pool
-from regressions.harness.support import measure_wait
 
 ADDRESS, OUTAGE_SECONDS = "lab-00:data/key", 70
-
-
-def find_successor(pool):
-    """Returns the preferred writer, and the node that replaces it."""
-    for _ in range(3):
-        time.sleep(2)
-        writer = pool.locate_key(ADDRESS)["writer"]
-        pool.stop_node(writer, signal.SIGTERM)
-        pool.run_checked("put", "-", ADDRESS, input_text="before")
-        time.sleep(2)
-        successor = pool.locate_key(ADDRESS)["writer"]
-        pool.start_node(writer)
-        if measure_wait(lambda: pool.locate_key(ADDRESS)["writer"] == writer, 10) is not None:
-            return writer, successor
-    raise RuntimeError("no restarted node became the writer again")
 
 
 def check_failover(is_control):
     with Pool("--labs", 7, "--nodes-per-lab", 1, "--first-lab-nodes", 3) as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "data", "--shared")
-        writer, successor = find_successor(pool)
+        writer, successor = pool.find_successor(ADDRESS)
         pool.run_checked("put", "-", ADDRESS, input_text="before")
         if not is_control:
             hang_disk(pool, successor)

@@ -8,14 +8,9 @@ import time
 
 from regressions.harness.network_faults import CLIENT_GROUP_ID, block_connections, enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
-from regressions.harness.support import describe_result, require_within
+from regressions.harness.support import describe_result
 
 ADDRESS = "lab-00:data/key"
-
-
-def find_writer(pool):
-    pool.save_value(ADDRESS, "before")
-    return pool.locate_key(ADDRESS)["writer"]
 
 
 def test_large_put_misses_third_node(is_control):
@@ -23,13 +18,8 @@ def test_large_put_misses_third_node(is_control):
         enable_firewall(pool)
         pool.start_all()
         pool.run_checked("namespace", "create", "data")
-        time.sleep(5)  # The preferred node becomes the writer.
-        first_node = find_writer(pool)
-        pool.stop_node(first_node)
-        require_within(lambda: find_writer(pool) != first_node, 60, "the failover")
-        second_node = find_writer(pool)
-        pool.start_node(first_node)
-        require_within(lambda: find_writer(pool) == first_node, 60, "the first node's return")
+        first_node, second_node = pool.find_successor(ADDRESS)
+        pool.save_value(ADDRESS, "before")
         partition_nodes(pool, [second_node], [node for node in pool.nodes if not node.startswith("lab-00")])
         time.sleep(3)  # The second node detects the partition.
         block_connections(pool, [CLIENT_GROUP_ID], [first_node])

@@ -59,8 +59,8 @@ pub(super) struct Route {
     pub unaccepted_loss: Option<PossibleLoss>,
     pub replica_health: [Arc<NodeHealth>; REPLICA_COUNT],
     pub heads: HeadCache,
-    /// The node that last saved a write, and when.
-    pub last_writer: Mutex<Option<(NodeId, Timestamp)>>,
+    /// Shared by the shards of a group, which change their writer together.
+    pub last_writer: Arc<LastWriter>,
     pub discovery: Mutex<DiscoveryBackoff>,
     /// The node that a write was trying at its deadline, after several others had no quorum. The next write starts there.
     pub untested_writer: Mutex<Option<NodeId>>,
@@ -71,10 +71,15 @@ pub(super) struct Route {
     live_count: AtomicU64,
 }
 
+/// The node that last saved a write, and when.
+type LastWriter = Mutex<Option<(NodeId, Timestamp)>>;
+
 #[derive(Default)]
 struct Routes {
     by_shard: HashMap<ShardId, Arc<Route>>,
     health: HashMap<NodeId, Arc<NodeHealth>>,
+    /// By owner and group id.
+    last_writers: HashMap<(LabId, u64), Arc<LastWriter>>,
 }
 
 impl PoolView {
@@ -210,7 +215,11 @@ impl Routes {
                 .replicas
                 .map(|replica| self.health.entry(replica.node).or_default().clone()),
             heads: HeadCache::default(),
-            last_writer: Mutex::new(None),
+            last_writer: self
+                .last_writers
+                .entry((shard.descriptor.owner, shard.descriptor.slot.id))
+                .or_default()
+                .clone(),
             discovery: Mutex::default(),
             untested_writer: Mutex::default(),
             read_breaker: CircuitBreaker::default(),

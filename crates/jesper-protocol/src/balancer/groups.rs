@@ -2,19 +2,22 @@
 //! split keeps both halves in theirs. A writer divides a group only if it exceeds its capacity, or if the pool
 //! has too few groups to use all its nodes. It reads all that from the lab's descriptors, so nodes need no agreement.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use jesper_types::{KeyRange, MAX_GROUP_COUNT, NodeId, REPLICA_COUNT, ReplicaGroupId, ShardId};
 use rand::{Rng, seq::IndexedRandom};
 
-use super::Shards;
+use super::{Shards, read_load::ReadLoad};
 use crate::{context::Context, shard::LocalShard};
 
 /// A group holds this many times the bytes or records at which a shard splits.
 const FULL_SHARDS_PER_GROUP: f64 = 8.0;
 /// Each group costs its writer packets, so one without spare CPU time lets its groups grow by this factor.
 const BUSY_CAPACITY_FACTOR: f64 = 4.0;
-/// Beyond this many groups per node, dividing one for its update rate only adds commits.
+/// Beyond this many groups per node, dividing one for its rate only adds commits.
 const MAX_BUSY_GROUPS_PER_NODE: usize = 2;
 /// A new group gets the one of this many ids whose replicas hold the fewest of the owner's other groups.
 const CANDIDATE_ID_COUNT: usize = 64;
@@ -26,9 +29,28 @@ struct Group {
     shard_count: usize,
 }
 
-/// Starts the group changes that the shards of this writer need. `owner_count` labs of the pool store data.
+/// What decides about a division, besides the shards' sizes and update rates.
+pub(super) struct DivisionCauses<'a> {
+    /// The labs of the pool that store data.
+    pub owner_count: usize,
+    pub requested_ids: BTreeSet<u64>,
+    pub read_load: &'a ReadLoad,
+    /// A further group would then only add commits and packets, also after the overload, because groups never merge.
+    pub is_lab_saturated: bool,
+}
+
+impl DivisionCauses<'_> {
+    /// Returns the higher of the shard's updates and of one replica's reads per second.
+    fn get_rate(&self, local: &LocalShard) -> u64 {
+        let replicas = local.descriptor().replicas.iter().map(|replica| replica.node);
+        let update_rate = if self.is_lab_saturated { 0 } else { local.get_update_rate() };
+        update_rate.max(self.read_load.get_read_rate(local.shard.id, replicas))
+    }
+}
+
+/// Starts the group changes that the shards of this writer need.
 /// Returns false if the lab is known to have no node that should get its first group.
-pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_count: usize) -> bool {
+pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, causes: &DivisionCauses) -> bool {
     let (mut written, mut ungrouped) = (BTreeMap::<u64, Vec<&LocalShard>>::new(), Vec::new());
     for local in shards.values().filter(|local| local.get_writer_term().is_some()) {
         match local.descriptor().slot {
@@ -48,22 +70,25 @@ pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_co
         let smallest = own_groups.min_by_key(|(_, group)| group.shard_count).map(|(id, _)| *id);
         changes.extend(smallest.or_else(|| create_group(context, &mut groups, me)).map(|group| (id, group)));
     }
-    let idle_writers = assign_idle_writers(context, &groups, owner_count);
+    let idle_writers = assign_idle_writers(context, &groups, causes.owner_count);
     for (group_id, members) in written {
-        let is_own = groups.get(&group_id).is_some_and(|group| group.writer == Some(me));
+        let is_own = groups.contains_key(&group_id)
+            && context.find_assigned_writer(members[0].descriptor()) == Some(me);
         if !is_own || members.len() == 1 || members.iter().any(|local| local.is_moving(context)) {
             continue;
         }
         let counts_rate = groups.len() < MAX_BUSY_GROUPS_PER_NODE * list_usable_nodes(context).len();
-        let update_rate: u64 = members.iter().map(|local| local.get_update_rate()).sum();
-        let is_too_busy = counts_rate && update_rate > context.membership.limits().split_updates_per_second;
+        let get_rate = |local: &&LocalShard| if counts_rate { causes.get_rate(local) } else { 0 };
+        let is_too_busy =
+            members.iter().map(get_rate).sum::<u64>() > context.membership.limits().split_updates_per_second;
         let loads = Vec::from_iter(
-            members.iter().map(|local| (compute_load(context, local, counts_rate), local.shard.id)),
+            members.iter().map(|local| (compute_load(context, local, get_rate(local)), local.shard.id)),
         );
         let (moved_ids, moved_load, total_load) = select_half(loads);
         let capacity = if is_too_busy || context.has_spare_cpu() { 1.0 } else { BUSY_CAPACITY_FACTOR };
         // Moving cold shards away from a single hot one would relieve nobody.
-        let is_overloaded = total_load > capacity && moved_load > 0.25;
+        let is_overloaded =
+            total_load > capacity && moved_load > 0.25 || causes.requested_ids.contains(&group_id);
         let writer = idle_writers.get(&group_id).copied();
         if let Some(writer) = writer.or_else(|| is_overloaded.then(|| select_writer(context, &groups))?)
             && let Some(group) = create_group(context, &mut groups, writer)
@@ -112,20 +137,40 @@ fn assign_idle_writers(
 ) -> BTreeMap<u64, NodeId> {
     let mut nodes = list_usable_nodes(context);
     nodes.retain(|node| groups.values().all(|group| group.writer != Some(*node)));
-    nodes.sort_by_cached_key(|node| count_host_groups(context, groups, node));
+    // Directory nodes have other work.
+    let directory_nodes = context.membership.list_directory_nodes(&context.me.node.lab);
+    nodes.sort_by_key(|node| directory_nodes.contains(node));
+    let mut host_counts = BTreeMap::new();
+    let count_groups = |node: NodeId| {
+        let count = host_counts
+            .entry(context.get_host(&node))
+            .or_insert_with(|| count_host_groups(context, groups, &node));
+        *count += 1;
+        (*count, node)
+    };
+    let mut nodes = Vec::from_iter(nodes.into_iter().map(count_groups));
+    nodes.sort_by_key(|(count, _)| *count);
     let mut ids = Vec::from_iter(groups.keys().copied());
     ids.sort_by_key(|id| Reverse(groups[id].shard_count));
     let min_group_count =
         context.membership.list_nodes().count().div_ceil(REPLICA_COUNT * owner_count.max(1));
-    ids.into_iter().zip(nodes).take(min_group_count.saturating_sub(groups.len())).collect()
+    ids.into_iter()
+        .zip(nodes.into_iter().map(|(_, node)| node))
+        .take(min_group_count.saturating_sub(groups.len()))
+        .collect()
 }
 
 /// Returns a random one of the nodes whose machine, and then whose own process, writes the fewest groups.
+/// Among those, directory nodes come last.
 fn select_writer(context: &mut Context, groups: &BTreeMap<u64, Group>) -> Option<NodeId> {
     let mut nodes_by_count = BTreeMap::<_, Vec<NodeId>>::new();
+    let directory_nodes = context.membership.list_directory_nodes(&context.me.node.lab);
     for node in list_usable_nodes(context) {
         let own_count = groups.values().filter(|group| group.writer == Some(node)).count();
-        nodes_by_count.entry((count_host_groups(context, groups, &node), own_count)).or_default().push(node);
+        nodes_by_count
+            .entry((count_host_groups(context, groups, &node), own_count, directory_nodes.contains(&node)))
+            .or_default()
+            .push(node);
     }
     nodes_by_count.pop_first()?.1.choose(&mut context.rng).copied()
 }
@@ -154,12 +199,11 @@ fn create_group(context: &mut Context, groups: &mut BTreeMap<u64, Group>, writer
 }
 
 /// Returns the fraction of a group's capacity that the shard uses. It is never 0, so that empty shards divide evenly.
-fn compute_load(context: &Context, local: &LocalShard, counts_rate: bool) -> f64 {
+fn compute_load(context: &Context, local: &LocalShard, rate: u64) -> f64 {
     let (limits, summary) = (context.membership.limits(), context.ledger.get_summary(&local.shard.id));
     let record_share = summary.live_count.max(1) as f64 / limits.split_record_count as f64;
     let size_share = record_share.max(summary.byte_count as f64 / limits.split_byte_count as f64);
-    let update_rate = if counts_rate { local.get_update_rate() } else { 0 };
-    size_share / FULL_SHARDS_PER_GROUP + update_rate as f64 / limits.split_updates_per_second as f64
+    size_share / FULL_SHARDS_PER_GROUP + rate as f64 / limits.split_updates_per_second as f64
 }
 
 /// Divides the shards into two parts of similar load. Returns the part without the busiest shard, its load, and the total.

@@ -47,7 +47,10 @@ impl Core {
             PeerMessage::Ping => {
                 context.send_message(from, PeerMessage::Pong(self.balancer.get_load(context)))
             }
-            PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
+            PeerMessage::Pong(load) => self.balancer.handle_load(context, &self.shards, from, load),
+            PeerMessage::ReadRates(rates) => {
+                self.balancer.read_load.handle_report(context, &self.shards, from, &rates)
+            }
             PeerMessage::WriterAssignments { assignments, is_complete } => {
                 context.handle_assignments(from, &assignments, is_complete);
                 self.review_assigned_groups();

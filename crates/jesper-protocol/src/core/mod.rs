@@ -252,19 +252,20 @@ impl Core {
         self.has_clone = has_clone;
     }
 
-    /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
+    /// Asks the lab's other nodes to take over this node's shards, and redirects new writes after at most a second.
     pub fn begin_shutdown(&mut self, now: Timestamp) {
         (self.context.now, self.context.is_stopping) = (now, true);
         self.timers.request_tick();
         self.ages.store_state(&mut self.context.ledger);
+        self.shards.values_mut().for_each(|local| local.begin_shutdown(&self.context));
         self.list_lab_nodes()
             .into_iter()
             .for_each(|node| self.context.send_message(node, PeerMessage::Leaving));
     }
 
-    /// Returns whether every accepted write has been answered.
+    /// Returns whether every accepted write has been answered, and no new one is accepted.
     pub fn is_shutdown_complete(&self) -> bool {
-        !self.shards.values().any(LocalShard::has_pending_writes)
+        !self.shards.values().any(|local| local.has_pending_writes() || local.is_handing_over(&self.context))
     }
 
     pub fn get_status(&self) -> NodeStatus {

@@ -62,7 +62,7 @@ impl Core {
                 None
             }
             Request::Read(read) => {
-                let id = read.shard;
+                let (id, limit) = (read.shard, read.query.limit);
                 let (local, context, _) = self.find_shard(&id, &read.query.range)?;
                 context
                     .membership
@@ -72,6 +72,7 @@ impl Core {
                 if local.has_unfinished_work(context) {
                     self.dirty.insert(id);
                 }
+                self.balancer.read_load.record_read(&self.context, id, limit);
                 None
             }
             Request::Freshness { shard, range } => {
@@ -154,6 +155,14 @@ impl Core {
                 local.request_split(context, key)?;
                 self.wait_for_seal(shard, token, true);
                 None
+            }
+            Request::DivideGroup { shard } => {
+                membership.authorize_admin(principal).map_err(deny_permission)?;
+                let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
+                local.require_writer_role(context)?;
+                let group_id = local.descriptor().slot.id;
+                self.balancer.request_division(group_id);
+                Some(Response::Done)
             }
             Request::AcceptLoss { shard } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;

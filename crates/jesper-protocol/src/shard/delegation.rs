@@ -1,5 +1,5 @@
-//! Lets a node other than the first in rendezvous order be the writer. The delegate takes over by an ordinary
-//! failover, and renews a lease at that first node for as long as it receives writes.
+//! Lets another node write one shard in place of a preferred writer that is up but cannot serve it. The delegate takes over
+//! by an ordinary failover, and renews a lease at the preferred writer for as long as it receives writes.
 
 use jesper_types::{NodeId, Timestamp};
 
@@ -18,15 +18,6 @@ pub(crate) struct Delegation {
 }
 
 impl LocalShard {
-    /// Asks `node` to replace this node as the writer.
-    pub fn delegate_writer(&mut self, context: &mut Context, node: NodeId) {
-        self.handle_delegation(context, node);
-        let preferred = Self::find_preferred_writer(context, self.descriptor());
-        for recipient in preferred.filter(|preferred| *preferred != node).into_iter().chain([node]) {
-            self.send_message(context, recipient, ShardMessage::Delegate(node));
-        }
-    }
-
     pub(super) fn handle_delegation(&mut self, context: &Context, node: NodeId) {
         if self.is_owner(context) && node.lab == context.me.node.lab && context.membership.is_active(&node) {
             self.delegation = Some(Delegation { node, renewed_at: context.now, has_started: false });
@@ -44,7 +35,7 @@ impl LocalShard {
     pub(super) fn select_writer(&self, context: &Context) -> Option<NodeId> {
         self.get_delegate(context)
             .or_else(|| self.leadership.competing_writers.get_active_writer(context))
-            .or_else(|| Self::find_preferred_writer(context, self.descriptor()))
+            .or_else(|| context.find_preferred_writer(self.descriptor()))
     }
 
     pub(super) fn tick_delegation(&mut self, context: &mut Context) {
@@ -53,8 +44,9 @@ impl LocalShard {
         if is_writing
             && self.has_recent_writes(context)
             && context.poll_interval(&mut delegation.renewed_at, RENEWAL_INTERVAL)
+            && let Some(preferred) = context.find_preferred_writer(self.descriptor())
         {
-            self.delegate_writer(context, delegation.node);
+            self.send_message(context, preferred, ShardMessage::Delegate(delegation.node));
         }
         // A deposed delegate does not campaign against the node that replaced it.
         let has_ended = (delegation.has_started && !is_writing)

@@ -157,6 +157,9 @@ impl LocalShard {
         if !self.can_expect_promises(context, started_at, signer) || self.awaits_index(context) {
             return;
         }
+        if signer.is_some_and(|signer| self.awaits_last_writer(context, signer.node)) {
+            return;
+        }
         // A candidate with a hung disk would depose the writer and never get its own promise.
         if signer.is_some_and(|signer| context.peers.liveness.has_answered(&signer.node))
             && let Some(election) = self.role.as_candidate_mut()
@@ -167,6 +170,7 @@ impl LocalShard {
         if self.start_deferral(context) {
             return self.role.end_election();
         }
+        self.claim_group(context);
         let number = select_term_number(
             self.list_promised_terms().map(|(_, term)| term.number).collect(),
             self.promise_state.term().number,

@@ -14,7 +14,7 @@ impl LocalShard {
         self.find_other_candidate(context, context.me.node)
     }
 
-    pub(super) fn find_other_candidate(&self, context: &Context, candidate: NodeId) -> Option<NodeId> {
+    pub fn find_other_candidate(&self, context: &Context, candidate: NodeId) -> Option<NodeId> {
         let Descriptor { owner, slot, .. } = self.descriptor();
         let is_excluded = |node: &NodeId| self.list_exclusions().iter().any(|(other, _)| other == node);
         let labs = context.membership.list_replica_candidates(owner, *slot, &is_excluded);

@@ -1,8 +1,6 @@
 //! The writer's side of splits, moves, group changes and acceptances of a loss. Only a move changes the replicas, and
 //! first has learners copy the shard. All need three replicas' approvals before the seal.
 
-use std::collections::btree_map::Entry;
-
 use jesper_types::{status::SuspicionReason, wire::Refusal, *};
 
 use super::{
@@ -39,6 +37,13 @@ impl LocalShard {
         let hint = self.select_writer(context);
         self.role.as_writer_mut().ok_or(Refusal::NotWriter { hint })?.reconfiguration.request_acceptance();
         Ok(())
+    }
+
+    pub fn require_writer_role(&self, context: &Context) -> Result<(), Refusal> {
+        self.role
+            .is_writer()
+            .then_some(())
+            .ok_or_else(|| Refusal::NotWriter { hint: self.select_writer(context) })
     }
 
     pub fn request_group_change(&mut self, group: ReplicaGroupId) {
@@ -91,22 +96,30 @@ impl LocalShard {
     }
 
     pub(super) fn handle_move_request(&mut self, context: &mut Context, from: NodeId, node: NodeId) {
-        context
-            .budgets
-            .move_request_times
-            .retain(|_, time| context.now.abs_diff(*time) < MOVE_REQUEST_INTERVAL);
-        if let Some(writer) = self.role.as_writer_mut()
-            && self.shard.descriptor.has_replica_node(&from)
+        if self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
             && (context.has_spare_cpu()
                 || context.ledger.get_summary(&self.shard.id).byte_count
                     > context.membership.limits().split_byte_count / 4)
-            && let Entry::Vacant(entry) = context
-                .budgets
-                .move_request_times
-                .entry((self.shard.descriptor.range.start.clone(), from.lab))
         {
-            entry.insert(context.now);
+            self.request_replica_move(context, node);
+        }
+    }
+
+    /// Returns whether no replica of `lab` has moved within its lab in the last [`MOVE_REQUEST_INTERVAL`].
+    pub fn admits_move_request(&self, context: &Context, lab: &LabId) -> bool {
+        let time = context.budgets.move_request_times.get(&(self.descriptor().range.start.clone(), *lab));
+        time.is_none_or(|time| context.has_elapsed(*time, MOVE_REQUEST_INTERVAL))
+    }
+
+    /// As the writer, starts to replace the replica in the lab of `node` by `node`, if that lab's limit allows it.
+    pub fn request_replica_move(&mut self, context: &mut Context, node: NodeId) {
+        if self.admits_move_request(context, &node.lab)
+            && let Some(writer) = self.role.as_writer_mut()
+        {
+            let times = &mut context.budgets.move_request_times;
+            times.retain(|_, time| context.now.abs_diff(*time) < MOVE_REQUEST_INTERVAL);
+            times.insert((self.shard.descriptor.range.start.clone(), node.lab), context.now);
             writer.reconfiguration.request_node(node);
         }
     }

@@ -61,7 +61,7 @@ impl LocalShard {
         if self.role.is_writer() { self.write_load.update_rate } else { 0 }
     }
 
-    pub(super) fn has_recent_writes(&self, context: &Context) -> bool {
+    pub fn has_recent_writes(&self, context: &Context) -> bool {
         self.write_load.written_at.is_some_and(|time| !context.has_elapsed(time, IDLE_TIMEOUT))
     }
 

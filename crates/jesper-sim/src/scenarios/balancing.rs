@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_protocol::{PeerMessage, ShardMessage, message::WriterAssignment};
 
 use jesper_types::{KeyRange, Operation, Shard, Term, status::ShardRole, wire::Request};
 
@@ -178,10 +178,21 @@ pub fn drain_backlog_of_hot_key(simulation: &mut Simulation, Roles { writers, ..
 
 /// Commits are in transit when the members promise, so their heads differ. No timer may be needed to resolve that.
 pub fn hand_over_under_load(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
-    for _ in 0..HANDOVER_COUNT {
+    let group_id =
+        simulation.require_put()?.get_saved_write().expect("it was saved").shard.descriptor.slot.id;
+    for round in 1..=HANDOVER_COUNT {
         simulation.crash_node(writers[0], true);
         simulation.require_put()?;
         simulation.start_node(writers[0])?;
+        // The failovers take the epochs in between.
+        let [writer, previous] = [0, 1].map(|position| simulation.nodes[writers[position]].id);
+        let assignment =
+            WriterAssignment { group_id, epoch: 10 * round as u64, writer, previous, update_rate: 0 };
+        for index in writers {
+            let message =
+                PeerMessage::WriterAssignments { assignments: vec![assignment], is_complete: false };
+            simulation.send_peer_message(writers[if index == writers[1] { 2 } else { 1 }], index, message);
+        }
         let (first_index, mut remaining_count) = (simulation.history.len(), MAX_HANDOVER_MILLISECONDS);
         while remaining_count > 0 {
             let index = simulation.history.len();
@@ -281,7 +292,7 @@ pub fn split_at_every_key(simulation: &mut Simulation, writers: &[usize]) -> Che
     simulation.run_for(10 * SECOND)
 }
 
-fn count_shards(simulation: &Simulation, index: usize, role: ShardRole) -> usize {
+pub fn count_shards(simulation: &Simulation, index: usize, role: ShardRole) -> usize {
     let shards = simulation.get_core(index).into_iter().flat_map(|core| core.get_status().shards);
     shards.filter(|shard| shard.role == role).count()
 }

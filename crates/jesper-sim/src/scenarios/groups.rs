@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use jesper_types::{KeyRange, ReplicaGroupId, Shard, ShardId};
+use jesper_protocol::PeerMessage;
+use jesper_types::{KeyRange, ReplicaGroupId, Shard, ShardId, wire::Request};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Roles, balancing::split_at_every_key};
@@ -12,11 +13,14 @@ use crate::{
     faults::Fault,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
+    workload::create_key,
 };
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     use_enough_groups_for_all_nodes,
     divide_busy_groups after set_low_split_rate,
+    divide_groups_for_reads after set_low_split_rate,
+    divide_group_on_request,
     change_group_repeatedly,
     take_incarnations_between_group_changes,
 ];
@@ -61,8 +65,7 @@ pub fn set_low_split_rate(config: &mut Config) {
 pub fn divide_busy_groups(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
     split_at_every_key(simulation, &writers)?;
     for index in 0..8000 {
-        let action =
-            simulation.create_put_action(crate::workload::create_key(index % simulation.config.key_count));
+        let action = simulation.create_put_action(create_key(index % simulation.config.key_count));
         simulation.start_call(0, simulation.pool.labs[0].id, action)?;
         simulation.run_for(4 * MILLISECOND)?;
     }
@@ -73,6 +76,44 @@ pub fn divide_busy_groups(simulation: &mut Simulation, Roles { writers, .. }: Ro
         Convergence,
         "group_count is {group_count}, and refused_count is {refused_count}"
     );
+    simulation.finish_run()
+}
+
+/// About 1,000 reads a second divide the groups. One replica's false report does not.
+pub fn divide_groups_for_reads(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    let groups = list_groups(simulation)?;
+    for shards in groups.values() {
+        let message = PeerMessage::ReadRates(shards.iter().map(|shard| (shard.id, u64::MAX)).collect());
+        let replica = simulation.node_indexes[&shards[0].descriptor.replicas[0].node];
+        writers.into_iter().for_each(|index| simulation.send_peer_message(replica, index, message.clone()));
+    }
+    simulation.run_for(10 * SECOND)?;
+    ensure!(
+        list_groups(simulation)?.len() == groups.len(),
+        Robustness,
+        "one replica's report divided a group"
+    );
+    for index in 0..12_000 {
+        let action = super::create_get_action(create_key(index % simulation.config.key_count));
+        simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+        simulation.run_for(MILLISECOND)?;
+    }
+    let group_count = list_groups(simulation)?.len();
+    ensure!(group_count >= 2 * groups.len(), Convergence, "the reads left {group_count} groups");
+    simulation.finish_run()
+}
+
+pub fn divide_group_on_request(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    let groups = Vec::from_iter(list_groups(simulation)?.into_values());
+    writers
+        .into_iter()
+        .for_each(|index| simulation.submit_request(index, Request::DivideGroup { shard: groups[0][0].id }));
+    simulation.run_for(10 * SECOND)?;
+    let mut sizes = Vec::from_iter(list_groups(simulation)?.values().map(Vec::len));
+    sizes.sort_unstable();
+    ensure!(sizes == [4, 4, 8], Convergence, "the groups have {sizes:?} shards");
     simulation.finish_run()
 }
 

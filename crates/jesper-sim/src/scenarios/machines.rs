@@ -45,8 +45,8 @@ fn create_shared_machines(config: &mut Config) {
     (config.owner_count, config.network_latency) = (8, MILLISECOND);
 }
 
-/// The machine of the busiest writer becomes so slow that its core is saturated. The node measures that and delegates a
-/// shard within a minute, and no call is refused.
+/// The machine of the busiest writer becomes so slow that its core is saturated. The node measures that and hands over its
+/// groups within 10 s, and no call is refused.
 fn slow_down_writer_machine(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
     split_at_every_key(simulation, &writers)?;
     let mut load = start_load(simulation, 120)?;
@@ -55,15 +55,14 @@ fn slow_down_writer_machine(simulation: &mut Simulation, Roles { writers, .. }: 
         shards.iter().filter(|shard| shard.role == ShardRole::Writer).count()
     };
     let counts = writers.map(|index| (count_written_shards(simulation, index), index));
-    let (initial_count, writer) = counts.into_iter().max().expect("the owner has three nodes");
+    let (_, writer) = counts.into_iter().max().expect("the owner has three nodes");
     simulation.slow_down_machine(writer, 60);
-    let deadline = simulation.scheduler.now + 60 * SECOND;
-    while count_written_shards(simulation, writer) >= initial_count {
-        ensure!(simulation.scheduler.now < deadline, Robustness, "the slow node has delegated no shard");
+    let deadline = simulation.scheduler.now + 10 * SECOND;
+    while count_written_shards(simulation, writer) > 0 {
+        ensure!(simulation.scheduler.now < deadline, Robustness, "the slow node is still a writer");
         load.run_for(simulation, SECOND)?;
     }
     let report = load.take_report(simulation)?;
-    ensure!(report.cpu_percents.last() >= Some(&75), Robustness, "no machine was busy: {report}");
     require_latency(&report, 100, 2 * SECOND)?;
     simulation.finish_run()
 }

@@ -3,38 +3,47 @@
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{NodeState, REPLICA_COUNT};
 
-use super::{Roles, balancing::split_at_every_key};
+use super::{Roles, balancing::split_at_every_key, campaigns::get_certified_term, stalled_nodes::is_writer};
 use crate::{
     checkers::{CheckResult, ensure},
     liar::is_fetch_reply,
     network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
+    workload::create_key,
 };
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     keep_writers_without_lasting_imbalance,
     keep_writer_with_late_pongs,
+    keep_late_writer_in_saturated_lab,
+    keep_successor_after_partition,
     limit_probes_of_replaced_replica,
     limit_probes_of_former_learner,
 ];
 
-/// Neither machines that are saturated in turn nor a busy node with few updates delegate a writer.
+/// No writer leaves machines that are saturated in turn. One with few updates leaves a machine that stays saturated.
 pub fn keep_writers_without_lasting_imbalance(
     simulation: &mut Simulation,
     Roles { writers, .. }: Roles,
 ) -> CheckResult {
     split_at_every_key(simulation, &writers)?;
-    let count = simulation.count_shard_messages(|_, message| matches!(message, ShardMessage::Delegate(_)));
-    for (call_interval_ms, busy_positions) in [(3, [0, 1, 2, 0]), (50, [1; 4])] {
+    let count = simulation.count_shard_messages(|_, message| matches!(message, ShardMessage::Prepare { .. }));
+    for (call_interval_ms, busy_positions, is_lasting) in [(3, &[1, 0, 2, 1][..], false), (50, &[0; 2], true)]
+    {
         simulation.config.mean_call_interval = call_interval_ms * MILLISECOND;
-        for position in busy_positions {
+        for &position in busy_positions {
             for index in writers {
                 simulation.set_cpu_percent(index, if index == writers[position] { 100 } else { 50 });
             }
             run_load_phase(simulation)?;
         }
-        ensure!(count.get() == 0, Robustness, "a node delegated at one call per {call_interval_ms} ms");
+        ensure!(
+            (count.get() > 0) == is_lasting,
+            Robustness,
+            "{} prepares at one call per {call_interval_ms} ms",
+            count.get()
+        );
     }
     simulation.finish_run()
 }
@@ -54,6 +63,65 @@ pub fn keep_writer_with_late_pongs(simulation: &mut Simulation, Roles { writers,
         simulation.heal_network();
         simulation.run_for(SECOND)?;
     }
+    simulation.finish_run()
+}
+
+/// While every machine of the owner is saturated, a writer whose messages are 2 s late keeps its shard. One that stops loses it.
+pub fn keep_late_writer_in_saturated_lab(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    writers.into_iter().for_each(|index| simulation.set_cpu_percent(index, 100));
+    simulation.run_for(10 * SECOND)?;
+    let term = get_certified_term(simulation);
+    simulation.network.buffers_blocked_packets = true;
+    for _ in 0..5 {
+        simulation.block_links(&[Endpoint::Node(writers[0])], &simulation.list_endpoints());
+        let put = simulation.create_put_action(create_key(0));
+        let index = simulation.start_call(0, simulation.pool.labs[0].id, put)?;
+        simulation.run_for(2 * SECOND)?;
+        simulation.heal_network();
+        ensure!(
+            simulation.wait_for_call(index)?.get_saved_write().is_some(),
+            Robustness,
+            "a put was refused"
+        );
+        simulation.run_for(2 * SECOND)?;
+    }
+    ensure!(get_certified_term(simulation) == term, Robustness, "a late writer was deposed");
+    simulation.stall_machine(writers[0], 10 * SECOND);
+    simulation.require_put()?;
+    ensure!(
+        simulation.nodes[writers[0]].paused_until > simulation.scheduler.now + 5 * SECOND,
+        Robustness,
+        "the failover was late"
+    );
+    simulation.finish_run()
+}
+
+/// The first node misses its successor's claim, and learns of it only from that node's answer to its own campaign.
+pub fn keep_successor_after_partition(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation
+        .connect_only(&Vec::from_iter((0..simulation.nodes.len()).filter(|index| *index != writers[0])));
+    simulation.require_put()?;
+    simulation.run_for(5 * SECOND)?;
+    let term = get_certified_term(simulation);
+    simulation.heal_network();
+    // A comparison of the tables would tell it earlier in some seeds.
+    simulation.network.diversion = Some(Box::new(|packet| {
+        matches!(packet.payload, Payload::Peer(PeerMessage::WriterAssignments { is_complete: true, .. }))
+    }));
+    for _ in 0..20 {
+        simulation.require_put()?;
+        simulation.run_for(SECOND)?;
+    }
+    ensure!(get_certified_term(simulation) == term, Robustness, "the first node deposed its successor");
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        Ok((!is_writer(simulation, writers[0])).then_some("the group has not returned"))
+    })?;
     simulation.finish_run()
 }
 

@@ -51,6 +51,8 @@ pub(super) struct Election {
     index_target: Option<Counter>,
     /// The candidate's log position when it first had the index.
     sync_target: Option<u64>,
+    /// When the quorum check first asked the last writer for a report.
+    pub signer_probed_at: Option<Timestamp>,
     /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
     pub ignores_owner_heads: bool,
 }

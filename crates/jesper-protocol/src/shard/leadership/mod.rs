@@ -1,4 +1,5 @@
-//! Decides which node of the owner campaigns: the delegate, or the first in rendezvous order that is not down.
+//! Decides which node of the owner campaigns: the delegate, the group's assigned writer, or else the first in rendezvous
+//! order that is not down.
 //! Nodes probe their predecessors when a write arrives, so there are no heartbeats.
 
 mod competing_writers;
@@ -9,11 +10,16 @@ use rand::Rng;
 
 use self::{competing_writers::CompetingWriters, takeover::Stall};
 use super::{LocalShard, election::Election, validation::REPLICA_MAJORITY};
-use crate::{MILLISECOND, SECOND, context::Context};
+use crate::{MILLISECOND, SECOND, context::Context, liveness::SHUTDOWN_DURATION, message::ShardMessage};
 
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
 /// A node whose writes have waited this long for a sign of the writer copies the index, in case that one is down.
 const PREFETCH_DELAY: u64 = 100 * MILLISECOND;
+/// A last writer that answers pings, but sends no report, delays a campaign by this long.
+const LAST_WRITER_TIMEOUT: u64 = SECOND;
+/// The same for one that seems down, unless a probe has just timed out. The owner's nodes are in one site.
+const DOWN_WRITER_TIMEOUT: u64 = 50 * MILLISECOND;
+const SLOW_MACHINE_FAILOVER_DELAY: u64 = 1500 * MILLISECOND;
 /// One replica's claim of a higher promise may be a lie, so it restarts a working term this rarely.
 const MIN_TERM_DURATION: u64 = 10 * SECOND;
 /// Each further restart for the same replica needs a term four times as long, up to this.
@@ -21,12 +27,16 @@ const MAX_TERM_BACKOFF: u64 = 3600 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Leadership {
-    /// Whether this node is the first in rendezvous order that is not down.
+    /// Whether this node is the assigned writer, or else the first in rendezvous order that is not down.
     is_preferred: bool,
+    /// Whether [`LocalShard::claim_group`] has seen a write in this term.
+    has_checked_claim: bool,
     /// The start and length of the pause before the next campaign.
     delay: (Timestamp, u64),
     /// The replica whose claim alone last restarted a term, and the term duration that its next claim needs.
     claim_backoff: Option<(NodeId, u64)>,
+    /// Until when this writer keeps serving, although its node is stopping.
+    handover_deadline: Timestamp,
     stall: Option<Stall>,
     /// When this node last redirected a write to a node that answers it.
     redirected_at: Timestamp,
@@ -38,11 +48,6 @@ pub(super) struct Leadership {
 }
 
 impl LocalShard {
-    /// Returns the node that should be the writer of `descriptor`, as far as this node knows.
-    pub fn find_preferred_writer(context: &Context, descriptor: &Descriptor) -> Option<NodeId> {
-        context.membership.list_writers(descriptor).into_iter().find(|node| context.is_available(node))
-    }
-
     pub fn set_preferred(&mut self, is_preferred: bool) {
         self.leadership.is_preferred = is_preferred;
     }
@@ -50,6 +55,76 @@ impl LocalShard {
     /// Returns whether this node is the delegate, or else the preferred writer.
     pub(super) fn is_selected_writer(&self, context: &Context) -> bool {
         self.get_delegate(context).map_or(self.leadership.is_preferred, |node| node == context.me.node)
+    }
+
+    /// Lets a writer with recent writes keep serving while its successor connects to the replicas and copies the index.
+    pub fn begin_shutdown(&mut self, context: &Context) {
+        if self.has_recent_writes(context) {
+            self.leadership.handover_deadline = context.now + SHUTDOWN_DURATION;
+        }
+    }
+
+    /// Returns whether this writer's node is stopping, and waits for another node to depose it.
+    pub fn is_handing_over(&self, context: &Context) -> bool {
+        context.now < self.leadership.handover_deadline
+            && self.role.is_writer()
+            && context.find_preferred_writer(self.descriptor()).is_some()
+    }
+
+    /// Returns whether this node's machine is slow, and the assigned writer's probe has only just timed out. This machine or
+    /// an equally busy one may have delayed the answer, and a failover would add to the load of both.
+    fn suspects_own_machine(&self, context: &Context) -> bool {
+        let find_timeout =
+            || context.peers.liveness.get_timeout_time(&context.find_assigned_writer(self.descriptor())?);
+        context.machine.get_slow_since().is_some()
+            && find_timeout().is_some_and(|time| !context.has_elapsed(time, SLOW_MACHINE_FAILOVER_DELAY))
+    }
+
+    /// Returns whether this candidate must not depose `signer`, the last writer, yet or at all. It first asks that node, whose
+    /// answer names the group's assigned writer: a broken connection or this node's own outage may have made it seem down.
+    pub(super) fn awaits_last_writer(&mut self, context: &mut Context, signer: NodeId) -> bool {
+        let me = context.me.node;
+        if signer == me
+            || self.get_delegate(context).is_some()
+            || !self.resume_requests.is_empty()
+            || context.membership.is_retired(&signer)
+        {
+            return false;
+        }
+        self.leadership.is_preferred = context.find_preferred_writer(self.descriptor()) == Some(me);
+        let reported_at = self.anti_entropy.reports.get(&signer).map(|(_, time)| *time);
+        let Some(election) = self.role.as_candidate_mut().filter(|_| self.leadership.is_preferred) else {
+            return true;
+        };
+        let is_recent = |time: Timestamp| time + LAST_WRITER_TIMEOUT >= election.started_at();
+        if reported_at >= Some(election.started_at())
+            || context.peers.liveness.get_timeout_time(&signer).is_some_and(is_recent)
+        {
+            return false;
+        }
+        let is_first = election.signer_probed_at.is_none();
+        let probed_at = *election.signer_probed_at.get_or_insert(context.now);
+        if is_first {
+            context.probe_node(signer);
+            self.send_message(context, signer, ShardMessage::Probe(self.build_report(context)));
+        }
+        !context.has_elapsed(
+            probed_at,
+            if context.is_down(&signer) { DOWN_WRITER_TIMEOUT } else { LAST_WRITER_TIMEOUT },
+        )
+    }
+
+    /// Makes this candidate or writer the assigned one if it replaces a node that is down, so that the group stays when
+    /// that returns. A group without writes returns at once, as after a lab's nodes have started one by one.
+    pub(super) fn claim_group(&mut self, context: &mut Context) {
+        let me = context.me.node;
+        self.leadership.has_checked_claim = self.has_recent_writes(context);
+        if self.leadership.has_checked_claim
+            && self.get_delegate(context).is_none()
+            && context.find_preferred_writer(self.descriptor()) == Some(me)
+        {
+            context.assign_writer(self.descriptor(), me, 0);
+        }
     }
 
     /// Ends this node's term or campaign because its incarnation changed.
@@ -64,13 +139,16 @@ impl LocalShard {
 
     /// On a node of the owner that is not the writer: campaigns, or redirects the queued writes.
     pub(super) fn route_writes(&mut self, context: &mut Context) {
-        if self.role.is_writer() && !context.is_stopping {
+        if self.role.is_writer() && (!context.is_stopping || self.is_handing_over(context)) {
+            if !self.leadership.has_checked_claim {
+                self.claim_group(context);
+            }
             return;
         }
         let delegate = self.get_delegate(context);
         let is_deferring = self.is_selected_writer(context) && self.continue_deferral(context);
         if !self.queue.is_empty() {
-            let preferred = Self::find_preferred_writer(context, self.descriptor());
+            let preferred = context.find_preferred_writer(self.descriptor());
             self.leadership.is_preferred = preferred == Some(context.me.node);
             // The previous writer keeps serving until this node has the index and sends its `Prepare`.
             let head = self.find_reported_head().or(self.get_quorum_head(context));
@@ -106,6 +184,7 @@ impl LocalShard {
                 self.handle_learn(context);
             }
         } else if !self.role.is_candidate()
+            && !self.suspects_own_machine(context)
             && context.has_elapsed(self.leadership.delay.0, self.leadership.delay.1)
         {
             self.role.start_election(Election::start_quorum_check(context.now));

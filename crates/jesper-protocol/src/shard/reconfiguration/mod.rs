@@ -87,7 +87,7 @@ impl Reconfiguration {
     }
 
     pub fn request_node(&mut self, node: NodeId) {
-        self.requested_node = Some(node);
+        (self.requested_node, self.reviewed_at) = (Some(node), 0);
     }
 
     /// Returns the node that placement should prefer. A `substitute` replaces it once per [`LEARNER_TIMEOUT`].
