@@ -70,9 +70,10 @@ async fn metrics_count_writes_and_match_the_alert_rules_and_the_manual() {
         "{response}"
     );
 
-    let documents =
-        [include_str!("../../../../deploy/alerts.yml"), include_str!("../../../../docs/monitoring.md")]
-            .concat();
+    // The test of `jesper status --serve` covers the other parts.
+    let (rules, _) = include_str!("../../../../deploy/alerts.yml").split_once("name: jesper-pool").unwrap();
+    let (_, manual) = include_str!("../../../../docs/monitoring.md").split_once("## Shards and").unwrap();
+    let documents = [rules, manual].concat();
     let words = documents.split(|character: char| !character.is_ascii_lowercase() && character != '_');
     for name in words.filter(|word| word.starts_with("jesper_")) {
         assert!(response.contains(name), "the node has no metric {name}");
