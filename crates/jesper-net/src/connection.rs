@@ -1,26 +1,33 @@
 //! The task of one established connection: exchanges hellos, dispatches received frames and writes the queue.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::{Buf, Bytes};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::connection_limit::SharePermit;
+use crate::datagram_cipher::DatagramSecrets;
+use crate::datagram_path::DatagramPath;
+use crate::datagram_socket::DatagramSocket;
 use crate::endpoint::LinkGuard;
 use crate::frame::{
-    Frame, FrameDecoder, FrameSink, Hello, Kind, MAX_HELLO_BYTES, append_frame, decode_payload,
-    measure_payload,
+    Frame, FrameDecoder, FrameSink, HEADER_BYTES, Hello, Kind, MAX_HELLO_BYTES, append_frame, decode_payload,
+    measure_payload, split_whole_frames,
 };
 use crate::lab_buffers::BufferCharge;
+use crate::sequencer::{Resend, Sequencer};
 use crate::stream::{IO_QUANTUM_BYTES, SecureStream};
-use crate::{Direction, MAX_FRAME_BYTES, NetError, PROTOCOL_VERSION, Rejection, Responder, Session};
+use crate::tls::TlsSession;
+use crate::{Direction, Lane, MAX_FRAME_BYTES, NetError, PROTOCOL_VERSION, Rejection, Responder, Session};
 
 /// A dialer closes a connection after one to two such periods without traffic. An acceptor waits three times
 /// as long, so that its close does not race with a request.
@@ -32,16 +39,27 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// An endpoint logs at most one version mismatch per interval, because anyone can cause one.
 const VERSION_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Serves the connection until it fails or is closed.
-pub(crate) async fn run_connection(stream: SecureStream, guard: LinkGuard) {
+/// Serves the connection until it fails or is closed. `listening_socket` is an acceptor's.
+pub(crate) async fn run_connection(
+    socket: TcpStream,
+    session: TlsSession,
+    listening_socket: Option<Arc<DatagramSocket>>,
+    guard: LinkGuard,
+) {
     let is_dialer = guard.lane.is_some();
+    let sequencer = Sequencer::new(Instant::now(), session.round_trip);
     let mut connection = Connection {
-        stream,
+        path_setup: Some((session.datagram_secrets, listening_socket)),
+        stream: SecureStream::new(socket, session, guard.shared.counters.clone()),
+        path: None,
+        sequencer_timer: None,
         decoder: FrameDecoder::default(),
         dispatcher: Dispatcher {
             guard,
             is_dialer,
             has_hello: false,
+            is_control_lane: false,
+            sequencer,
             session: None,
             charge: None,
             share_permit: None,
@@ -64,6 +82,11 @@ pub(crate) async fn run_connection(stream: SecureStream, guard: LinkGuard) {
 
 struct Connection {
     stream: SecureStream,
+    /// Present until the hello.
+    path_setup: Option<(DatagramSecrets, Option<Arc<DatagramSocket>>)>,
+    /// Only the control lane has one.
+    path: Option<DatagramPath>,
+    sequencer_timer: Option<Pin<Box<Sleep>>>,
     decoder: FrameDecoder,
     dispatcher: Dispatcher,
     /// The part of the current segment that is not encrypted yet.
@@ -121,16 +144,20 @@ impl Connection {
             return Poll::Ready(Ok(()));
         }
 
-        let link = &self.dispatcher.guard.link;
+        read_bytes += self.receive_datagrams(context.waker())?;
+
         // The link would keep this task's waker, and the hello can move an accepted connection to another task.
         if self.dispatcher.is_dialer || self.dispatcher.has_hello {
-            link.register_waker(context.waker())?;
+            self.dispatcher.guard.link.register_waker(context.waker())?;
         }
         let mut written_bytes = 0;
         while self.stream.poll_flush(context)?.is_ready() && written_bytes < IO_QUANTUM_BYTES {
             if self.unsent.is_empty() {
-                self.unsent = link.take_segment().unwrap_or_default();
-                self.segment_bytes = self.unsent.len();
+                let length = self.start_segment(context.waker())?;
+                written_bytes += length;
+                if length > 0 && self.unsent.is_empty() {
+                    continue;
+                }
             }
             // A client's runtime has several threads already.
             if self.dispatcher.session.is_some() && self.stream.start_background_send(&mut self.unsent) {
@@ -144,10 +171,14 @@ impl Connection {
             self.unsent.advance(length);
             written_bytes += length;
         }
+        self.arm_sequencer_timer(context);
 
         if let Some(charge) = &mut self.dispatcher.charge {
             charge.set_buffered_bytes(
-                self.decoder.get_buffer_capacity() + self.segment_bytes + link.get_queued_bytes(),
+                self.decoder.get_buffer_capacity()
+                    + self.segment_bytes
+                    + self.dispatcher.guard.link.get_queued_bytes()
+                    + self.dispatcher.sequencer.get_buffered_bytes(),
             )?;
         }
         if self.dispatcher.guard.shared.handler.is_none() {
@@ -155,6 +186,60 @@ impl Connection {
         }
         self.has_recent_traffic |= read_bytes + written_bytes > 0;
         if read_bytes.max(written_bytes) < IO_QUANTUM_BYTES { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+
+    /// Dispatches the frames of the datagrams that are next in order, and returns the count of bytes received.
+    fn receive_datagrams(&mut self, waker: &Waker) -> Result<usize, NetError> {
+        if let Some((secrets, socket)) = self.path_setup.take_if(|_| self.dispatcher.has_hello)
+            && self.dispatcher.is_control_lane
+        {
+            self.path = match self.dispatcher.is_dialer {
+                true => DatagramPath::new_dialer(&self.stream, secrets),
+                false => socket.and_then(|socket| DatagramPath::new_acceptor(&self.stream, secrets, socket)),
+            };
+        }
+        let Some(path) = &mut self.path else { return Ok(0) };
+        let byte_count = path.receive_datagrams(waker, &self.stream, &mut self.dispatcher.sequencer)?;
+        let now = Instant::now();
+        while let Some(frames) = self.dispatcher.sequencer.take_frames(now)? {
+            self.dispatcher.dispatch_whole_frames(&frames)?;
+        }
+        Ok(byte_count)
+    }
+
+    /// Takes the link's next segment, and sends it in a datagram or leaves it in `unsent`. Also sends what the sequencer
+    /// has due. Returns the count of bytes that it has sent or encrypted.
+    fn start_segment(&mut self, waker: &Waker) -> Result<usize, NetError> {
+        let Dispatcher { guard, sequencer, .. } = &mut self.dispatcher;
+        let (mut segment, now, mut byte_count) =
+            (guard.link.take_segment().unwrap_or_default(), Instant::now(), 0);
+        if let Some(path) = &mut self.path {
+            if path.try_send_frames(now, sequencer, &segment) {
+                byte_count = std::mem::take(&mut segment).len();
+            } else if !segment.is_empty() {
+                path.record_stream_write(now, waker, &self.stream, &guard.shared.dialer_sockets);
+            }
+        }
+        if let Some(resend) = sequencer.start_stream_write(now, segment.len()) {
+            let mut frame = Vec::new();
+            append_frame(&mut frame, Kind::Resend, 0, measure_payload(&resend)?, &resend);
+            self.stream.write_plaintext(&frame)?;
+            byte_count += frame.len();
+        }
+        (self.segment_bytes, self.unsent) = (segment.len(), segment);
+        Ok(byte_count)
+    }
+
+    /// A blocked stream needs no timer, because it wakes the task before anything else can be written.
+    fn arm_sequencer_timer(&mut self, context: &mut Context<'_>) {
+        let deadline = self.dispatcher.sequencer.get_deadline().filter(|_| self.stream.is_flushed());
+        self.sequencer_timer.take_if(|timer| Some(timer.deadline()) != deadline);
+        if let Some(deadline) = deadline {
+            let timer = self.sequencer_timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+            if timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
     }
 
     fn record_transfers(&mut self, read_bytes: usize) {
@@ -167,6 +252,11 @@ impl Connection {
     }
 
     async fn close(&mut self, reason: NetError) {
+        // The end of the stream can overtake the remote endpoint's last datagrams.
+        if let Some(path) = self.path.as_ref().filter(|_| !matches!(reason, NetError::Violation(_))) {
+            path.drain_socket();
+            let _ = self.receive_datagrams(Waker::noop());
+        }
         let reason = self.dispatcher.guard.close(reason);
         if let NetError::IncompatibleVersion { remote, .. }
         | NetError::Violation(Rejection::UnsupportedVersion { received: remote, .. }) = reason
@@ -208,6 +298,8 @@ struct Dispatcher {
     guard: LinkGuard,
     is_dialer: bool,
     has_hello: bool,
+    is_control_lane: bool,
+    sequencer: Sequencer,
     /// Absent on a client endpoint, which receives only responses.
     session: Option<Box<dyn Session>>,
     /// Present with `session`.
@@ -241,16 +333,16 @@ impl Dispatcher {
             self.guard.register_established(hello.lane, instance_id);
         }
         (self.has_hello, self.guard.unauthenticated_permit) = (true, None);
+        self.is_control_lane = hello.lane == Lane::Control;
         Ok(())
     }
-}
 
-impl FrameSink for Dispatcher {
-    fn get_payload_limit(&self) -> usize {
-        if self.has_hello { MAX_FRAME_BYTES } else { MAX_HELLO_BYTES }
+    /// Dispatches the frames of a datagram or a resend.
+    fn dispatch_whole_frames(&mut self, frames: &[u8]) -> Result<(), NetError> {
+        split_whole_frames(frames).try_for_each(|frame| self.dispatch_frame(frame?))
     }
 
-    fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), NetError> {
+    fn dispatch_frame(&mut self, frame: Frame<'_>) -> Result<(), NetError> {
         let (kind, request_id, payload) = (frame.kind, frame.request_id, frame.payload());
         self.guard.shared.counters.received_frames.fetch_add(1, Relaxed);
         let link = &self.guard.link;
@@ -274,6 +366,22 @@ impl FrameSink for Dispatcher {
             _ => return Err(Rejection::Malformed(format!("unexpected {kind:?} frame")).into()),
         }
         Ok(())
+    }
+}
+
+impl FrameSink for Dispatcher {
+    fn get_payload_limit(&self) -> usize {
+        if self.has_hello { MAX_FRAME_BYTES } else { MAX_HELLO_BYTES }
+    }
+
+    fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), NetError> {
+        if frame.kind == Kind::Resend && self.has_hello {
+            let resend: Resend = decode_payload(frame.payload())?;
+            let frames = self.sequencer.receive_resend(&resend)?;
+            return self.dispatch_whole_frames(frames);
+        }
+        self.sequencer.record_stream_frame(HEADER_BYTES + frame.payload().len());
+        self.dispatch_frame(frame)
     }
 }
 

@@ -17,12 +17,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::run_connection;
 use crate::connection_limit::{ConnectionLimit, UnauthenticatedPermit};
+use crate::datagram_socket::{DatagramSocket, DialerSockets};
 use crate::frame::{EncodedMessage, Hello, Kind};
 use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
 use crate::resolver::Resolver;
 use crate::statistics::Counters;
-use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket, limit_unsent_bytes};
+use crate::stream::{configure_socket, connect_socket, create_socket, limit_unsent_bytes};
 use crate::{
     Handler, Identity, Lane, NetError, PROTOCOL_VERSION, PeerId, PendingResponse, Statistics, TransferClock,
 };
@@ -97,12 +98,18 @@ impl Endpoint {
         drop(self.get_or_dial_link(target, lane));
     }
 
-    /// Accepts connections until the future is dropped, which closes them.
+    /// Accepts connections until the future is dropped, which closes them. Their datagrams use the UDP port with the
+    /// number of `listener`'s.
     pub fn accept_connections(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
         let shared = self.shared.clone();
         // The cooperative budget would allow only some tens of connections per iteration of a busy node's event loop.
         // The backlog would then outlast `HANDSHAKE_TIMEOUT`, and no dial would succeed (journal/scaling.md).
         unconstrained(async move {
+            let datagram_socket = listener
+                .local_addr()
+                .and_then(DatagramSocket::bind)
+                .inspect_err(|error| tracing::warn!(%error, "cannot bind the UDP port; accepted connections use only TCP"))
+                .ok();
             let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
             let mut tasks = JoinSet::new();
             while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
@@ -111,7 +118,7 @@ impl Endpoint {
                     Some(_) = tasks.join_next() => {}
                     accepted = listener.accept() => match accepted {
                         Ok((socket, _)) => {
-                            tasks.spawn(run_acceptor(shared.clone(), socket, permit, socket_permit));
+                            tasks.spawn(run_acceptor(shared.clone(), socket, datagram_socket.clone(), permit, socket_permit));
                         }
                         Err(error) => {
                             tracing::warn!(%error, "cannot accept a connection");
@@ -156,6 +163,7 @@ impl Endpoint {
             connection_limit: ConnectionLimit::new(rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)),
             transfer_clock,
             version_mismatch_logged_at,
+            dialer_sockets: DialerSockets::default(),
             resolver: Resolver::default(),
             instance_id,
             slots,
@@ -223,6 +231,7 @@ pub(crate) struct Shared {
     pub connection_limit: ConnectionLimit,
     pub transfer_clock: Arc<TransferClock>,
     pub version_mismatch_logged_at: Mutex<Option<Instant>>,
+    pub dialer_sockets: DialerSockets,
     resolver: Resolver,
     instance_id: u64,
     slots: RwLock<foldhash::HashMap<(PeerId, Lane), Slot>>,
@@ -352,13 +361,14 @@ async fn run_dialer(mut guard: LinkGuard, address: String) {
         if guard.shared.handler.is_none() {
             limit_unsent_bytes(&socket);
         }
-        let session = guard.shared.identity.connect_tls(&mut socket).await?;
-        Ok((session.remote_key, SecureStream::new(socket, session, guard.shared.counters.clone())))
+        Ok((guard.shared.identity.connect_tls(&mut socket).await?, socket))
     };
     let result = limit_handshake(handshake).await;
     let reason = match result {
         Ok(_) if !guard.link.mark_connected() => return,
-        Ok((key, stream)) if key == guard.peer.key => return run_connection(stream, guard).await,
+        Ok((session, socket)) if session.remote_key == guard.peer.key => {
+            return run_connection(socket, session, None, guard).await;
+        }
         Ok(_) => NetError::WrongKey { address },
         Err(error) => NetError::Unreachable { address, cause: error.to_string() },
     };
@@ -368,6 +378,7 @@ async fn run_dialer(mut guard: LinkGuard, address: String) {
 async fn run_acceptor(
     shared: Arc<Shared>,
     mut socket: TcpStream,
+    datagram_socket: Option<Arc<DatagramSocket>>,
     permit: OwnedSemaphorePermit,
     _socket_permit: OwnedSemaphorePermit,
 ) {
@@ -377,19 +388,18 @@ async fn run_acceptor(
         if socket.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        let session = shared.identity.accept_tls(&mut socket).await?;
-        Ok((session.remote_key, SecureStream::new(socket, session, shared.counters.clone())))
+        Ok((shared.identity.accept_tls(&mut socket).await?, socket))
     };
     let result = limit_handshake(handshake).await;
     drop(permit);
     match result {
-        Ok((key, stream)) => {
+        Ok((session, socket)) => {
             let link = Link::new(shared.counters.clone());
             let (permit, eviction) = shared.connection_limit.acquire_unauthenticated_permit();
-            let peer = PeerId { lab: [0; 16], key };
+            let peer = PeerId { lab: [0; 16], key: session.remote_key };
             let guard = LinkGuard { shared, link, peer, lane: None, unauthenticated_permit: Some(permit) };
             tokio::select! {
-                () = run_connection(stream, guard) => {}
+                () = run_connection(socket, session, datagram_socket, guard) => {}
                 Ok(()) = eviction => tracing::debug!("closed the oldest connection without a valid hello"),
             }
         }
@@ -405,6 +415,7 @@ fn limit_handshake<T>(handshake: impl Future<Output = io::Result<T>>) -> impl Fu
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::stream::SecureStream;
 
     #[tokio::test]
     async fn connections_without_a_hello_cannot_take_every_socket() {

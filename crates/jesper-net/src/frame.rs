@@ -38,6 +38,8 @@ pub(crate) enum Kind {
     Response,
     /// The request with this id will get no response.
     Dropped,
+    /// Repeats the frames of unacknowledged datagrams.
+    Resend,
 }
 
 /// The first frame in each direction. The acceptor sends its own only after authorizing the dialer.
@@ -144,6 +146,18 @@ impl FrameDecoder {
     }
 }
 
+/// Returns the frames of `input`, which must end with a frame.
+pub(crate) fn split_whole_frames(mut input: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Rejection>> {
+    std::iter::from_fn(move || {
+        (!input.is_empty()).then(|| {
+            let frame = input.split_off(..get_required_length(input, MAX_FRAME_BYTES)?);
+            parse_frame(
+                frame.ok_or_else(|| Rejection::Malformed("the last frame is incomplete".into()))?.into(),
+            )
+        })
+    })
+}
+
 /// Appends a frame whose `payload` encodes to `payload_length` bytes.
 pub(crate) fn append_frame(
     output: &mut Vec<u8>,
@@ -216,10 +230,10 @@ mod tests {
 
     #[test]
     fn frame_kinds_lanes_and_the_hello_have_their_pinned_bytes() {
-        use Kind::{Dropped, IdleClose, Message, Reject, Request, Response};
-        let kinds = [Kind::Hello, Reject, IdleClose, Message, Request, Response, Dropped];
+        use Kind::{Dropped, IdleClose, Message, Reject, Request, Resend, Response};
+        let kinds = [Kind::Hello, Reject, IdleClose, Message, Request, Response, Dropped, Resend];
         let lanes = [Lane::Control, Lane::Bulk, Lane::Service];
-        assert_eq!(borsh::to_vec(&(kinds, lanes)).unwrap(), [0, 1, 2, 3, 4, 5, 6, 0, 1, 2]);
+        assert_eq!(borsh::to_vec(&(kinds, lanes)).unwrap(), [0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2]);
         let hello =
             Hello { version: 2, pool_id: [3; 32], lane: Lane::Bulk, instance_id: Some(4), lab: [5; 16] };
         let mut frame = Vec::new();

@@ -5,11 +5,15 @@
 //! Payloads are opaque here: they are sent as borsh values and received as bytes.
 //!
 //! Sending never blocks. It appends a frame to the link's bounded queue, and the link's task writes everything
-//! that is queued in one system call.
+//! that is queued in one system call. On the control lane, a small write goes into an authenticated datagram if the network
+//! passes those, which saves TCP's acknowledgements. Frames still arrive once and in order.
 
 mod background_send;
 mod connection;
 mod connection_limit;
+mod datagram_cipher;
+mod datagram_path;
+mod datagram_socket;
 mod endpoint;
 mod error;
 mod frame;
@@ -19,6 +23,7 @@ mod link;
 mod queue_limits;
 mod records;
 mod resolver;
+mod sequencer;
 mod statistics;
 mod stream;
 mod tls;

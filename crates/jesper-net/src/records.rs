@@ -2,12 +2,15 @@
 //!
 //! A `rustls::Connection` copies each received byte twice, through buffers of its own. With hundreds of connections
 //! per node those buffers are never in a CPU cache (journal/main-job-performance.md). Only application data is
-//! accepted here: an alert or a key update ends the connection.
+//! accepted here: an alert or a key update ends the connection. Both ends instead renew a key when it has protected a fixed
+//! number of records.
 
-use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
+use rustls::crypto::aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
 use rustls::crypto::cipher::{
-    InboundOpaqueMessage, MessageDecrypter, MessageEncrypter, OutboundPlainMessage,
+    AeadKey, InboundOpaqueMessage, Iv, MessageDecrypter, MessageEncrypter, OutboundPlainMessage,
+    Tls13AeadAlgorithm,
 };
+use rustls::crypto::tls13::{OkmBlock, expand};
 use rustls::{
     ConnectionTrafficSecrets, ContentType, Error, ExtractedSecrets, InvalidMessage, ProtocolVersion,
     SupportedCipherSuite,
@@ -17,7 +20,7 @@ pub(crate) static CIPHER_SUITE: &SupportedCipherSuite = &TLS13_AES_128_GCM_SHA25
 const RECORD_HEADER_BYTES: usize = 5;
 const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
 const MAX_CIPHERTEXT_BYTES: usize = MAX_PLAINTEXT_BYTES + 256;
-/// AES-GCM's limit for one key (RFC 8446, section 5.5). The connection then ends, and the next one has new keys.
+/// AES-GCM's limit for one key (RFC 8446, section 5.5).
 const MAX_RECORD_COUNT: u64 = 1 << 24;
 /// The version that TLS 1.3 puts in record headers.
 const RECORD_VERSION: ProtocolVersion = ProtocolVersion::TLSv1_2;
@@ -29,16 +32,19 @@ pub(crate) struct RecordLayer {
 
 pub(crate) struct RecordEncrypter {
     cipher: Box<dyn MessageEncrypter>,
+    /// With the current key.
     sent_count: u64,
+    renewal_secret: [u8; 32],
 }
 
 pub(crate) struct RecordDecrypter {
     cipher: Box<dyn MessageDecrypter>,
     received_count: u64,
+    renewal_secret: [u8; 32],
 }
 
 impl RecordLayer {
-    pub fn new(secrets: ExtractedSecrets) -> Self {
+    pub fn new(secrets: ExtractedSecrets, [send_secret, receive_secret]: [[u8; 32]; 2]) -> Self {
         let algorithm = CIPHER_SUITE.tls13().expect("CIPHER_SUITE belongs to TLS 1.3").aead_alg;
         let ExtractedSecrets {
             tx: (sent_count, ConnectionTrafficSecrets::Aes128Gcm { key: send_key, iv: send_iv }),
@@ -48,10 +54,15 @@ impl RecordLayer {
             unreachable!("CIPHER_SUITE is the only suite offered");
         };
         Self {
-            encrypter: RecordEncrypter { cipher: algorithm.encrypter(send_key, send_iv), sent_count },
+            encrypter: RecordEncrypter {
+                cipher: algorithm.encrypter(send_key, send_iv),
+                sent_count,
+                renewal_secret: send_secret,
+            },
             decrypter: RecordDecrypter {
                 cipher: algorithm.decrypter(receive_key, receive_iv),
                 received_count,
+                renewal_secret: receive_secret,
             },
         }
     }
@@ -62,7 +73,8 @@ impl RecordEncrypter {
     pub fn encrypt_records(&mut self, plaintext: &[u8], records: &mut Vec<Vec<u8>>) -> Result<(), Error> {
         for fragment in plaintext.chunks(MAX_PLAINTEXT_BYTES) {
             if self.sent_count >= MAX_RECORD_COUNT {
-                return Err(Error::General("the connection's key is exhausted".into()));
+                let (algorithm, key, iv) = derive_next_key(&mut self.renewal_secret);
+                (self.cipher, self.sent_count) = (algorithm.encrypter(key, iv), 0);
             }
             let (typ, payload) = (ContentType::ApplicationData, fragment.into());
             let message = OutboundPlainMessage { typ, version: RECORD_VERSION, payload };
@@ -77,6 +89,10 @@ impl RecordDecrypter {
     /// Removes the first record from `input` and decrypts it in place. Returns `None` if it is incomplete.
     pub fn decrypt_record<'a>(&mut self, input: &mut &'a mut [u8]) -> Result<Option<&'a [u8]>, Error> {
         let Some(record) = split_off_record(input)? else { return Ok(None) };
+        if self.received_count >= MAX_RECORD_COUNT {
+            let (algorithm, key, iv) = derive_next_key(&mut self.renewal_secret);
+            (self.cipher, self.received_count) = (algorithm.decrypter(key, iv), 0);
+        }
         let (typ, ciphertext) = (record[0].into(), &mut record[RECORD_HEADER_BYTES..]);
         let message = InboundOpaqueMessage::new(typ, RECORD_VERSION, ciphertext);
         let message = self.cipher.decrypt(message, self.received_count)?;
@@ -97,17 +113,22 @@ pub(crate) fn split_off_record<'a>(input: &mut &'a mut [u8]) -> Result<Option<&'
     }
 }
 
+/// Advances `secret` with HKDF. The key is for AES-256, because rustls accepts only 32-byte keys from its callers.
+fn derive_next_key(secret: &mut [u8; 32]) -> (&'static dyn Tls13AeadAlgorithm, AeadKey, Iv) {
+    let [hash_suite, key_suite] =
+        [CIPHER_SUITE, &TLS13_AES_256_GCM_SHA384].map(|suite| suite.tls13().expect("both belong to TLS 1.3"));
+    let expander = hash_suite.hkdf_provider.expander_for_okm(&OkmBlock::new(secret));
+    *secret = expand(&*expander, &[b"secret"]);
+    (key_suite.aead_alg, expand(&*expander, &[b"key"]), expand(&*expander, &[b"iv"]))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Identity;
+    use crate::tls::create_session_pair;
 
     async fn create_layers() -> (RecordLayer, RecordLayer) {
-        let (identity, (mut dialed, mut accepted)) =
-            (Identity::new(&[1; 32], [0; 32], [0; 16]), tokio::io::duplex(4096));
-        let (dialer, acceptor) =
-            tokio::try_join!(identity.connect_tls(&mut dialed), identity.accept_tls(&mut accepted)).unwrap();
-        (dialer.records, acceptor.records)
+        create_session_pair().await.map(|session| session.records).into()
     }
 
     fn decrypt_copy(layer: &mut RecordLayer, record: &[u8]) -> Result<Option<Vec<u8>>, Error> {
@@ -144,10 +165,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn stops_encrypting_at_the_limit_of_the_key() {
-        let (mut sender, _) = create_layers().await;
-        sender.encrypter.sent_count = MAX_RECORD_COUNT - 1;
-        assert!(sender.encrypter.encrypt_records(b"last", &mut Vec::new()).is_ok());
-        assert!(sender.encrypter.encrypt_records(b"surplus", &mut Vec::new()).is_err());
+    async fn both_ends_renew_the_key_at_each_limit() {
+        let (mut sender, mut receiver) = create_layers().await;
+        let mut records = Vec::new();
+        for _ in 0..3 {
+            sender.encrypter.sent_count = MAX_RECORD_COUNT - 1;
+            receiver.decrypter.received_count = MAX_RECORD_COUNT - 1;
+            for _ in 0..2 {
+                sender.encrypter.encrypt_records(b"frame", &mut records).unwrap();
+                assert_eq!(decrypt_copy(&mut receiver, records.last().unwrap()), Ok(Some(b"frame".to_vec())));
+            }
+            assert_eq!(sender.encrypter.sent_count, 1);
+        }
+        assert_eq!(std::collections::BTreeSet::from_iter(records).len(), 6, "a key was used again");
     }
 }

@@ -126,6 +126,15 @@ impl SecureStream {
         self.socket.peer_addr()
     }
 
+    /// Returns 0 if the kernel does not report the size.
+    pub fn get_max_segment_bytes(&self) -> usize {
+        SockRef::from(&self.socket).tcp_mss().unwrap_or(0) as usize
+    }
+
+    pub fn counters(&self) -> &Arc<Counters> {
+        &self.counters
+    }
+
     pub fn has_incomplete_record(&self) -> bool {
         !self.unread.is_empty()
     }

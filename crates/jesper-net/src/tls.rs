@@ -6,6 +6,7 @@
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -22,7 +23,9 @@ use rustls::{
     DistinguishedName, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
+use crate::datagram_cipher::DatagramSecrets;
 use crate::records::{CIPHER_SUITE, RecordLayer, split_off_record};
 use crate::{KeyBytes, LabBytes};
 
@@ -47,6 +50,9 @@ pub(crate) struct TlsSession {
     /// The key that the remote endpoint proved.
     pub remote_key: KeyBytes,
     pub records: RecordLayer,
+    pub datagram_secrets: DatagramSecrets,
+    /// From the first flight to the end of the handshake.
+    pub round_trip: Duration,
     /// The bytes that were read after the handshake's last record.
     pub unread: Vec<u8>,
 }
@@ -86,7 +92,7 @@ async fn run_handshake(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
     mut tls: Connection,
 ) -> io::Result<TlsSession> {
-    let mut unread = Vec::with_capacity(HANDSHAKE_BUFFER_BYTES);
+    let (mut unread, mut first_flight_at) = (Vec::with_capacity(HANDSHAKE_BUFFER_BYTES), None);
     loop {
         while tls.is_handshaking()
             && let Some(record) = split_off_record(&mut &mut *unread).map_err(io::Error::other)?
@@ -103,13 +109,39 @@ async fn run_handshake(
         socket.write_all(&flight).await?;
         if !tls.is_handshaking() {
             let remote_key = get_remote_key(&tls)?;
-            let records = RecordLayer::new(tls.dangerous_extract_secrets().map_err(io::Error::other)?);
-            return Ok(TlsSession { remote_key, records, unread });
+            let (renewal_secrets, datagram_secrets) = export_secrets(&tls).map_err(io::Error::other)?;
+            let secrets = tls.dangerous_extract_secrets().map_err(io::Error::other)?;
+            let records = RecordLayer::new(secrets, renewal_secrets);
+            let round_trip = first_flight_at.as_ref().map(Instant::elapsed).unwrap_or_default();
+            return Ok(TlsSession { remote_key, records, datagram_secrets, round_trip, unread });
+        }
+        if !flight.is_empty() {
+            first_flight_at.get_or_insert_with(Instant::now);
         }
         if socket.read_buf(&mut unread).await? == 0 {
             return Err(io::Error::other("the remote endpoint closed the connection during the handshake"));
         }
     }
+}
+
+/// Returns the secrets for renewing the record keys, to send and to receive, and those of the datagrams (RFC 8446,
+/// section 7.5).
+fn export_secrets(tls: &Connection) -> Result<([[u8; 32]; 2], DatagramSecrets), rustls::Error> {
+    let mut secrets = [[0; 32]; 5];
+    tls.export_keying_material(secrets.as_flattened_mut(), b"EXPORTER-jesper", None)?;
+    if matches!(tls, Connection::Server(_)) {
+        secrets[..4].rotate_left(2);
+    }
+    let [send_secret, send_key, receive_secret, receive_key, id] = secrets;
+    let connection_id = *id.first_chunk().expect("a connection id is shorter than a secret");
+    Ok(([send_secret, receive_secret], DatagramSecrets { connection_id, send_key, receive_key }))
+}
+
+/// Returns the dialer's and the acceptor's result of one handshake.
+#[cfg(test)]
+pub(crate) async fn create_session_pair() -> [TlsSession; 2] {
+    let (identity, (dialed, accepted)) = (Identity::new(&[1; 32], [0; 32], [0; 16]), tokio::io::duplex(4096));
+    tokio::try_join!(identity.connect_tls(dialed), identity.accept_tls(accepted)).unwrap().into()
 }
 
 fn build_configs(secret_seed: &[u8; 32]) -> Result<(ClientConfig, ServerConfig), rustls::Error> {

@@ -1,11 +1,12 @@
 //! Endpoints talking to each other over loopback.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use jesper_net::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UdpSocket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -63,7 +64,12 @@ impl TestNode {
     async fn start_at(seed: u8, address: &str) -> Self {
         let (sender, events) = unbounded_channel();
         let endpoint = Endpoint::new_node(create_identity(seed), Arc::new(Recorder(sender)));
-        let listener = bind_listener(address.parse().unwrap()).unwrap();
+        let listener = loop {
+            let listener = bind_listener(address.parse().unwrap()).unwrap();
+            if !address.ends_with(":0") || std::net::UdpSocket::bind(listener.local_addr().unwrap()).is_ok() {
+                break listener;
+            }
+        };
         let address = listener.local_addr().unwrap().to_string();
         let acceptor = tokio::spawn(endpoint.accept_connections(listener));
         let stream = connect_with_rustls(&address).await;
@@ -84,6 +90,67 @@ impl TestNode {
         let Some(Event::Message(payload)) = self.events.recv().await else { panic!("no message") };
         payload
     }
+}
+
+/// Forwards one connection and its datagrams to a node.
+struct Proxy {
+    address: String,
+    /// Whether it drops the datagrams to the node, and those from it.
+    is_dropping: Arc<[AtomicBool; 2]>,
+}
+
+impl Proxy {
+    async fn start(node: &TestNode) -> Self {
+        let (listener, socket) = loop {
+            let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+            if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+                break (listener, socket);
+            }
+        };
+        let proxy = Self { address: listener.local_addr().unwrap().to_string(), is_dropping: Arc::default() };
+        let (node_address, is_dropping) = (node.address.parse().unwrap(), proxy.is_dropping.clone());
+        tokio::spawn(async move {
+            let (mut client, _) = listener.accept().await.unwrap();
+            let mut node = TcpStream::connect(node_address).await.unwrap();
+            [&client, &node].iter().for_each(|stream| stream.set_nodelay(true).unwrap());
+            drop(tokio::io::copy_bidirectional(&mut client, &mut node).await);
+        });
+        tokio::spawn(async move {
+            let (mut buffer, mut destinations) = (vec![0; 1 << 16], [node_address; 2]);
+            while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
+                let direction = usize::from(source == node_address);
+                destinations[1 - direction] = source;
+                if !is_dropping[direction].load(Relaxed) {
+                    drop(socket.send_to(&buffer[..length], destinations[direction]).await);
+                }
+            }
+        });
+        proxy
+    }
+}
+
+/// Sends a request with `length` bytes to `node` at `address`, and checks that the node echoes it.
+async fn exchange_echo(client: &Endpoint, node: &mut TestNode, address: &str, length: usize) {
+    let request = Vec::from_iter((0..length).map(|_| rand::random::<u8>()));
+    let response = client.send_request(Target { address, ..node.get_target() }, Lane::Control, &request);
+    let (payload, responder) = node.receive_request().await;
+    responder.send_response(&&payload[4..]);
+    assert!(response.await.unwrap()[4..] == request);
+}
+
+/// Returns after an exchange without a write to the TCP connection.
+async fn wait_for_datagrams(client: &Endpoint, node: &mut TestNode, address: &str) {
+    let count_writes =
+        |node: &TestNode| [client, &node.endpoint].map(|end| end.read_statistics().write_calls);
+    let exchange_until_unchanged = async {
+        let mut previous_counts = None;
+        while previous_counts.replace(count_writes(node)) != Some(count_writes(node)) {
+            exchange_echo(client, node, address, 100).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), exchange_until_unchanged)
+        .await
+        .expect("TCP is still used");
 }
 
 fn create_identity(seed: u8) -> Identity {
@@ -366,5 +433,54 @@ async fn shared_and_copied_messages_keep_their_order_on_more_links_than_threads(
                 assert!(receiver.receive_message().await[4..] == *message);
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn exchanges_survive_blocked_datagrams_and_return_to_them() {
+    for direction in 0..2 {
+        let (mut node, client) = (TestNode::start(1).await, Endpoint::new_client(create_identity(2)));
+        let proxy = Proxy::start(&node).await;
+        // The first iteration drops the probe, and the second drops frames.
+        for _ in 0..2 {
+            proxy.is_dropping[direction].store(true, Relaxed);
+            for _ in 0..20 {
+                exchange_echo(&client, &mut node, &proxy.address, 100).await;
+            }
+            proxy.is_dropping[direction].store(false, Relaxed);
+            wait_for_datagrams(&client, &mut node, &proxy.address).await;
+        }
+        assert!(client.read_statistics().datagram_fallbacks > 0);
+        assert!(node.events.is_empty(), "a request was delivered twice, or the link failed");
+    }
+}
+
+#[tokio::test]
+async fn datagrams_and_the_stream_keep_one_order() {
+    let (left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
+    let address = right.address.clone();
+    for _ in 0..3 {
+        wait_for_datagrams(&left.endpoint, &mut right, &address).await;
+        let lengths = [1, 2, 1_000_000, 3, 40_000, 4];
+        for length in lengths {
+            left.endpoint.send_message(right.get_target(), Lane::Control, &vec![0u8; length]).unwrap();
+            tokio::task::yield_now().await;
+        }
+        for length in lengths {
+            assert_eq!(right.receive_message().await.len(), 4 + length);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_datagram_is_delivered_although_its_connection_closes_at_once() {
+    for _ in 0..10 {
+        let (left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
+        let address = right.address.clone();
+        wait_for_datagrams(&left.endpoint, &mut right, &address).await;
+        left.endpoint.send_message(right.get_target(), Lane::Control, &7u8).unwrap();
+        // The connection's task sends the datagram and closes the socket before the runtime polls for input.
+        tokio::spawn(async move { drop(left) }).await.unwrap();
+        assert_eq!(right.receive_message().await, [7]);
     }
 }

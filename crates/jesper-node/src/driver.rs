@@ -167,6 +167,8 @@ async fn gather_input(endpoint: &Endpoint, deadline: Timestamp) {
     // Blocking the whole thread is the purpose: arriving packets must not wake it.
     thread::sleep(compute_time_until(deadline));
     tokio::task::yield_now().await;
+    // The task that has read the datagrams has only woken their connections.
+    run_ready_tasks().await;
 }
 
 fn compute_time_until(deadline: Timestamp) -> Duration {

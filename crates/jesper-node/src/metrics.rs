@@ -189,7 +189,13 @@ fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
         ("network_sent_bytes", "Bytes sent", sum(|network| network.sent_bytes)),
         ("network_received_bytes", "Bytes received", sum(|network| network.received_bytes)),
         ("network_received_frames", "Frames received", sum(|network| network.received_frames)),
-        ("network_write_calls", "Write system calls", sum(|network| network.write_calls)),
+        ("network_write_calls", "Write system calls on TCP", sum(|network| network.write_calls)),
+        ("network_sent_datagrams", "UDP datagrams sent", sum(|network| network.sent_datagrams)),
+        (
+            "datagram_fallbacks",
+            "Returns to TCP after a lost or late datagram",
+            sum(|network| network.datagram_fallbacks),
+        ),
         ("rejected_connections", "Connections rejected", sum(|network| network.rejected_connections)),
     ]
 }

@@ -32,16 +32,16 @@ def check_read(is_control):
                 os.setegid(0)
 
         def isolate_lab():
-            sockets = subprocess.run(["ss", "-Htnp"], check=True, capture_output=True, text=True).stdout.splitlines()
+            sockets = subprocess.run(["ss", "-Hatunp"], check=True, capture_output=True, text=True).stdout.splitlines()
             own_ports = {
-                line.split()[3].rsplit(":")[-1]
+                line.split()[4].rsplit(":")[-1]
                 for line in sockets
                 if f"pid={pool.processes[ISOLATED_NODE].pid}," in line
             }
             other_ports = [get_port(node) for node in pool.nodes if node != ISOLATED_NODE]
             rules = f"""table inet partition {{ chain output {{ type filter hook output priority 0;
-                meta skgid {ISOLATED_GROUP_ID} tcp dport {{ {", ".join(other_ports)} }} drop;
-                meta skgid != {ISOLATED_GROUP_ID} tcp dport {{ {", ".join(own_ports | {get_port(ISOLATED_NODE)})} }} drop; }}; }}"""
+                meta skgid {ISOLATED_GROUP_ID} th dport {{ {", ".join(other_ports)} }} drop;
+                meta skgid != {ISOLATED_GROUP_ID} th dport {{ {", ".join(own_ports | {get_port(ISOLATED_NODE)})} }} drop; }}; }}"""
             subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
         # The group id marks the sockets of lab-05's node and client.

@@ -39,16 +39,16 @@ def check_absence(is_control):
         if read_key("early").stdout != "early value":
             raise HarnessError("lab-05 cannot read before the partition")
         if not is_control:
-            sockets = subprocess.run(["ss", "-Htnp"], check=True, capture_output=True, text=True).stdout.splitlines()
+            sockets = subprocess.run(["ss", "-Hatunp"], check=True, capture_output=True, text=True).stdout.splitlines()
             own_ports = {
-                line.split()[3].rsplit(":")[-1]
+                line.split()[4].rsplit(":")[-1]
                 for line in sockets
                 if f"pid={pool.processes[ISOLATED_NODE].pid}," in line
             }
             other_ports = [get_port(node) for node in pool.node_directories if node != ISOLATED_NODE]
             rules = f"""table inet partition {{ chain output {{ type filter hook output priority 0;
-                meta skgid {ISOLATED_GROUP_ID} tcp dport {{ {", ".join(other_ports)} }} drop;
-                meta skgid != {ISOLATED_GROUP_ID} tcp dport {{ {", ".join(own_ports | {get_port(ISOLATED_NODE)})} }} drop; }}; }}"""
+                meta skgid {ISOLATED_GROUP_ID} th dport {{ {", ".join(other_ports)} }} drop;
+                meta skgid != {ISOLATED_GROUP_ID} th dport {{ {", ".join(own_ports | {get_port(ISOLATED_NODE)})} }} drop; }}; }}"""
             subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         pool.run_checked("put", "-", "lab-00:raw/late", input_text="late value")
         time.sleep(2)

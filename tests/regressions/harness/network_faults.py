@@ -34,7 +34,7 @@ def block_connections(pool, group_ids, targets):
     marks, ports = ", ".join(map(str, group_ids)), ", ".join(str(pool.get_port(node)) for node in targets)
     run_nft(
         *(
-            f"add rule inet faults drops ct mark {{ {marks} }} tcp {field} {{ {ports} }} drop"
+            f"add rule inet faults drops ct mark {{ {marks} }} th {field} {{ {ports} }} drop"
             for field in ("dport", "sport")
         )
     )
@@ -56,7 +56,7 @@ def drop_incoming_packets(pool, nodes):
     commands = [
         "add table inet faults",
         "add chain inet faults input { type filter hook input priority 0; }",
-        f"add rule inet faults input tcp dport {{ {ports} }} drop",
+        f"add rule inet faults input th dport {{ {ports} }} drop",
     ]
     run_nft(*commands)
 
@@ -72,7 +72,7 @@ def limit_lab_bandwidth(pool, lab, megabits_per_second):
     sides = [inside, [node for node in pool.nodes if node not in inside]]
     group_ids = [format_set(side, pool.group_ids.get) for side in sides]
     rules = [
-        f"meta skgid {group_ids[index]} tcp dport {format_set(sides[1 - index], pool.get_port)} ct mark set 1"
+        f"meta skgid {group_ids[index]} th dport {format_set(sides[1 - index], pool.get_port)} ct mark set 1"
         for index in (0, 1)
     ]
     rules += ["ct mark 1 meta priority set 0x10002", f"ct mark 1 meta skgid {group_ids[0]} meta priority set 0x10001"]

@@ -82,7 +82,7 @@ def start_delayed_completion(pool, client, completion):
     run_nft(
         "add table inet faults",
         "add chain inet faults drops { type filter hook output priority 0; }",
-        f"add rule inet faults drops meta skgid 0 tcp dport {{ {ports} }} meta length > 5000 counter drop",
+        f"add rule inet faults drops meta skgid 0 th dport {{ {ports} }} meta length > 5000 counter drop",
     )
     call = ThreadPoolExecutor().submit(call_s3, client.complete_multipart_upload, **completion)
     require_within(has_dropped_packet, 60, "the manifest's write")

@@ -42,7 +42,7 @@ def check_reads(directory, is_control):
                 timeout="20s",
             )
             if not is_control:
-                rules = f"table ip filter {{ chain input {{ type filter hook input priority 0; tcp dport {old_port} drop; }}; }}"
+                rules = f"table ip filter {{ chain input {{ type filter hook input priority 0; th dport {old_port} drop; }}; }}"
                 subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
             set_listen_address(pool, node, host, 7000)
             pool.start_node(node)

@@ -27,8 +27,8 @@ def disconnect_node(pool, node, peers):
     rules = f"""table inet fault {{
       chain output {{
         type filter hook output priority 0;
-        meta skgid {get_group_id(pool, node)} tcp dport {{ {peer_ports} }} drop
-        meta skgid {{ {peer_groups} }} tcp dport {get_port(pool, node)} drop
+        meta skgid {get_group_id(pool, node)} th dport {{ {peer_ports} }} drop
+        meta skgid {{ {peer_groups} }} th dport {get_port(pool, node)} drop
       }}
     }}
     """
