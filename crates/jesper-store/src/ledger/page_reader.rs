@@ -2,6 +2,7 @@
 //!
 //! A replica stores a small value directly before its record, so one disk read usually returns both.
 //! Neighbouring keys tend to have similar sizes, so each record's sizes are the guess for the next one.
+//! Keys that were written in order are also neighbours in the log, and one read then returns many of them.
 
 use bytes::{Bytes, BytesMut};
 
@@ -26,6 +27,11 @@ pub struct PageReader<'a> {
     record_hint: usize,
     /// What all walks past amendments may still read.
     walk_budget_bytes: u64,
+    /// The result of the last read, with its position.
+    window: (u64, Bytes),
+    previous_location: RecordLocation,
+    /// The number of consecutive records that have each directly followed the previous one.
+    run_length: usize,
 }
 
 impl Ledger {
@@ -38,6 +44,9 @@ impl Ledger {
             value_hint: INITIAL_VALUE_HINT,
             record_hint: RECORD_FRAME_HINT,
             walk_budget_bytes: self.get_walk_budget(),
+            window: Default::default(),
+            previous_location: 0,
+            run_length: 0,
         }
     }
 }
@@ -74,13 +83,28 @@ impl PageReader<'_> {
 
     /// Returns the bytes around `location`, with their position.
     fn read_window(&mut self, location: RecordLocation) -> Option<(u64, Bytes)> {
-        let length = self.value_hint + self.record_hint;
-        if self.buffer.len() < length {
-            self.buffer = BytesMut::zeroed((length * self.remaining_count).min(MAX_BUFFER_BYTES).max(length));
-        }
+        let record_length = self.value_hint + self.record_hint;
+        let page_length = (record_length * self.remaining_count).min(MAX_BUFFER_BYTES).max(record_length);
         self.remaining_count = self.remaining_count.saturating_sub(1);
-        let extent =
-            self.ledger.log.read_around(location, self.value_hint, &mut self.buffer[..length]).ok()?;
-        Some((extent.start, self.buffer.split_to((extent.end - extent.start) as usize).freeze()))
+        let distance = location.wrapping_sub(std::mem::replace(&mut self.previous_location, location));
+        self.run_length = if distance <= 2 * record_length as u64 { self.run_length + 1 } else { 0 };
+        let (start, bytes) = &self.window;
+        if start + self.value_hint as u64 <= location
+            && location + self.record_hint as u64 <= start + bytes.len() as u64
+        {
+            return Some(self.window.clone());
+        }
+        // The read-ahead is no longer than the run so far, which bounds the waste.
+        let length = page_length.min(record_length * (1 + self.run_length));
+        if self.buffer.len() < length {
+            self.buffer = BytesMut::zeroed(page_length);
+        }
+        let Ok(extent) = self.ledger.log.read_around(location, self.value_hint, &mut self.buffer[..length])
+        else {
+            self.run_length = 0;
+            return None;
+        };
+        self.window = (extent.start, self.buffer.split_to((extent.end - extent.start) as usize).freeze());
+        Some(self.window.clone())
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jesper_store::{PrefetchStep, ReadAccount, ReadTicket};
-use jesper_types::{Operation, ShardId};
+use jesper_types::{KeyRange, Operation, Query, ShardId};
 
 use crate::harness::*;
 
@@ -103,4 +103,26 @@ fn a_prefetch_of_a_freed_chain_is_no_damage() {
     assert_eq!(node.ledger.finish_disk_read(read.execute(), Duration::ZERO), Some(shard_id));
     node.run_for_seconds(1);
     node.restart_after_power_loss();
+}
+
+#[test]
+fn records_that_were_written_in_key_order_share_reads() {
+    for (step, expected_counts) in [(1, 1..=12), (37, 100..=100)] {
+        let (mut node, shard_id) = TestNode::with_shard(true);
+        let indexes = (0..100).map(|index| index * step % 100);
+        let puts = indexes.map(|index| create_put(&format!("key-{index:03}"), generate_value(index, 1000)));
+        let sequence = node.commit(&shard_id, puts.collect()).head.counter.sequence;
+        node.run_for_seconds(1);
+        let query =
+            Query { range: KeyRange::full(), changed_since: None, include_deleted: false, limit: 100 };
+        let (_, locations) = node.ledger.prove(&shard_id, sequence, &query);
+        let mut reader = node.ledger.create_page_reader(locations.len());
+        for (index, location) in (0..).zip(locations) {
+            // Every read then counts as blocking.
+            node.disk.evict_page_cache();
+            assert_eq!(reader.read_with_value(location).unwrap().1.unwrap(), generate_value(index, 1000));
+        }
+        let read_count = node.ledger.get_statistics().blocking_read_count;
+        assert!(expected_counts.contains(&read_count), "{read_count} reads");
+    }
 }
