@@ -26,6 +26,7 @@ use crate::{Error, Result};
 const CHECKSUM_DOMAIN: &str = "jesper.client-state";
 /// Version 1 has no header.
 const STATE_FORMAT: FileFormat = FileFormat { magic: b"jesper-watermark", version: 2 };
+const MAX_CONCURRENT_WRITES: usize = 16;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct StateDirectory {
@@ -116,10 +117,7 @@ impl StateDirectory {
                         jesper_types::create_directory(&directory.path)
                             .map_err(|error| create_error(&directory.path, error))?;
                     }
-                    for succession in &lineage {
-                        let _lock = lock_shard(&succession.parent())?;
-                        directory.store_succession(succession)?;
-                    }
+                    directory.store_lineage(&lineage, &lock_shard)?;
                 }
                 let _lock = lock_shard(&lineage_ids[0])?;
                 let stored = directory.load_watermark(&lineage_ids)?;
@@ -161,10 +159,30 @@ impl StateDirectory {
         task.await.map_err(|error| create_error(&self.path, io::Error::other(error)))?
     }
 
-    /// The caller holds the parent's lock.
-    fn store_succession(&self, succession: &Succession) -> Result<()> {
-        let path = self.get_path(&succession.parent(), "seal");
-        if path.exists() { Ok(()) } else { write_file(&path, succession) }
+    /// Writes the missing files concurrently, so that their fsyncs overlap. An existing one is durable once its lock is free.
+    fn store_lineage(
+        &self,
+        lineage: &[Arc<Succession>],
+        lock_shard: &(impl Fn(&ShardId) -> Result<File> + Sync),
+    ) -> Result<()> {
+        let get_path = |succession: &Succession| self.get_path(&succession.parent(), "seal");
+        let store_succession = |succession: &Succession| {
+            let (_lock, path) = (lock_shard(&succession.parent())?, get_path(succession));
+            if path.exists() { Ok(()) } else { write_file(&path, succession) }
+        };
+        let (stored, missing): (Vec<_>, Vec<_>) =
+            lineage.iter().partition(|succession| get_path(succession).exists());
+        stored.into_iter().try_for_each(|succession| store_succession(succession))?;
+        missing.chunks(MAX_CONCURRENT_WRITES).try_for_each(|successions| {
+            std::thread::scope(|scope| {
+                let threads = Vec::from_iter(
+                    successions.iter().map(|succession| scope.spawn(|| store_succession(succession))),
+                );
+                threads
+                    .into_iter()
+                    .try_for_each(|thread| thread.join().expect("writing a file does not panic"))
+            })
+        })
     }
 
     fn lock_shard(&self, shard: &ShardId, started_at: Instant, timeout: Duration) -> Result<File> {
