@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use jesper_types::{REPLICA_COUNT, Timestamp};
 
-use super::liveness::Liveness;
+use super::{liveness::Liveness, view::DISTANT_ROUND_TRIP_US};
 
-/// An estimate this old is ignored once, so that one request measures the node again.
+/// A node that is not asked for this long is measured again.
 const ESTIMATE_LIFETIME_US: u64 = 10_000_000;
 /// The time between two probes of an avoided node is at most this value, doubled for each of its failures.
 const BASE_PROBE_INTERVAL_US: u64 = 100_000;
@@ -19,6 +19,8 @@ const BASE_DRIFT_US: u64 = 500;
 const SECOND_US: u64 = 1_000_000;
 /// Replicas whose round trips differ by much less than this serve equal shares of a download.
 const CHUNK_TRANSFER_US: u64 = 20_000;
+/// Distant replicas whose round trips differ by much less than this get equal shares of the reads.
+const DISTANT_SPREAD_US: u64 = 5_000;
 /// A busy node ranks as if it were slower by this many quorum latencies: after ordinary nodes, but before a slow one.
 const BUSY_PENALTY_FACTOR: u64 = 2;
 /// One extra request is allowed per this many operations.
@@ -67,28 +69,52 @@ pub(super) fn order_replicas(
     now: Timestamp,
     random: u64,
 ) -> [usize; REPLICA_COUNT] {
-    let costs = replicas.each_ref().map(|health| health.estimate_cost(now));
+    let idle_index = find_only_idle_replica(replicas, now);
+    let is_current = |index: usize| idle_index == Some(index) || !replicas[index].is_idle(now);
+    let costs: [_; REPLICA_COUNT] =
+        std::array::from_fn(|index| replicas[index].estimate_cost(is_current(index)));
     let mut latencies = costs.map(|(_, latency)| latency);
     latencies.sort_unstable();
     let [.., quorum_latency, max_latency] = latencies;
     let mut ranks: [_; REPLICA_COUNT] = std::array::from_fn(|index| {
         let (failure_count, mut latency) = costs[index];
+        if !is_chunk && latency == 0 && idle_index == Some(index) {
+            // It probably has no connection yet, so it ranks after all but a busy replica.
+            return (failure_count, 256 * max_latency * 3 / 2, index);
+        }
         if is_chunk {
             // Only votes measure a round trip, so an unmeasured replica would otherwise get every chunk.
             latency = CHUNK_TRANSFER_US + if latency == 0 { max_latency } else { latency };
         }
-        if costs[index].1 > 0 && replicas[index].is_busy.load(Relaxed) {
+        if is_current(index) && replicas[index].is_busy.load(Relaxed) {
             latency += BUSY_PENALTY_FACTOR * quorum_latency;
         }
-        (failure_count, (latency + 1) * (256 + u64::from(random.to_le_bytes()[index])), index)
+        // Only the time in queues is randomized, or a slow replica would often rank before a distant one.
+        let spread = match replicas[index].round_trip.get_minimum() {
+            Some(minimum @ DISTANT_ROUND_TRIP_US..) if !is_chunk => {
+                latency.saturating_sub(minimum) + DISTANT_SPREAD_US
+            }
+            _ => latency + 1,
+        };
+        (failure_count, 256 * latency + spread * u64::from(random.to_le_bytes()[index]), index)
     });
     ranks.sort_unstable();
     ranks.map(|(.., index)| index)
 }
 
+/// Returns the replica that has not been asked for a while, if the other four have. A probe measures it, so that no read
+/// waits for a replica that was slow.
+pub(super) fn find_only_idle_replica(
+    replicas: &[Arc<NodeHealth>; REPLICA_COUNT],
+    now: Timestamp,
+) -> Option<usize> {
+    let mut indexes = (0..REPLICA_COUNT).filter(|&index| replicas[index].is_idle(now));
+    indexes.next().filter(|_| indexes.next().is_none())
+}
+
 /// Returns the time within which a quorum of `replicas` nearly always votes, or `None` before any is measured.
 /// The slowest replica does not count, so it is hedged even if it is always slow. That also holds if one replica is
-/// unmeasured: it ranks first and serves the pages, so the slowest one is not asked and keeps an old estimate.
+/// unmeasured: it ranks first, so the slowest one is not asked and keeps an old estimate.
 pub(super) fn estimate_hedge_delay(replicas: &[Arc<NodeHealth>; REPLICA_COUNT]) -> Option<u64> {
     let mut bounds = replicas.each_ref().map(|health| health.round_trip.get_upper_bound());
     bounds.sort_unstable();
@@ -97,10 +123,15 @@ pub(super) fn estimate_hedge_delay(replicas: &[Arc<NodeHealth>; REPLICA_COUNT]) 
 }
 
 impl NodeHealth {
-    /// Returns the count of recent failures, and the round trip or 0 if it is unknown.
-    fn estimate_cost(&self, now: Timestamp) -> (u64, u64) {
-        let is_current = self.get_idle_time(now) < ESTIMATE_LIFETIME_US;
-        (self.get_failure_count(), if is_current { self.round_trip.latency.load(Relaxed) } else { 0 })
+    /// Returns the count of recent failures, and the round trip or 0 if it is unknown. Unless the estimate `is_current`,
+    /// only the distance counts.
+    fn estimate_cost(&self, is_current: bool) -> (u64, u64) {
+        let LatencyEstimate { latency, minimum, .. } = &self.round_trip;
+        (self.get_failure_count(), if is_current { latency } else { minimum }.load(Relaxed))
+    }
+
+    fn is_idle(&self, now: Timestamp) -> bool {
+        self.used_at.load(Relaxed) == 0 || self.get_idle_time(now) >= ESTIMATE_LIFETIME_US
     }
 
     fn get_idle_time(&self, now: Timestamp) -> u64 {
@@ -123,7 +154,7 @@ impl NodeHealth {
     /// Records the `latency` of a vote, and returns the part of it that was spent in queues. Samples from
     /// before `reset_at` are ignored.
     pub fn record_round_trip(&self, now: Timestamp, latency: u64, reset_at: Timestamp) -> u64 {
-        self.round_trip.record_latency(latency);
+        self.record_vote_latency(latency);
         let measured_at = self.measured_at.swap(now, Relaxed);
         let drift = now.saturating_sub(measured_at).min(SECOND_US) * BASE_DRIFT_US / SECOND_US;
         let base = match self.base_round_trip.load(Relaxed) {
@@ -134,12 +165,20 @@ impl NodeHealth {
         latency - base
     }
 
+    /// Restarts the estimate if the earlier samples have included the handshakes of a connection to a distant node.
+    pub fn record_vote_latency(&self, latency: u64) {
+        if latency > DISTANT_ROUND_TRIP_US && self.round_trip.get_minimum() > Some(2 * latency) {
+            self.round_trip.latency.store(0, Relaxed);
+        }
+        self.round_trip.record_latency(latency);
+    }
+
     pub fn set_busy(&self, is_busy: bool) {
         self.is_busy.store(is_busy, Relaxed);
     }
 
     pub fn record_request(&self, now: Timestamp) {
-        self.used_at.store(now, Relaxed);
+        self.used_at.store(now.max(1), Relaxed);
     }
 
     pub fn record_success(&self) {

@@ -10,6 +10,7 @@ mod proof_files;
 mod reads;
 mod root_keys;
 mod routes;
+mod slow_replicas;
 mod stale_state;
 mod watermarks;
 mod writes;

@@ -27,10 +27,15 @@ impl<E: Environment> Fetch<'_, E> {
         }
     }
 
-    pub(super) fn send_probes(&mut self) {
+    pub(super) fn send_probes(&mut self, idle_index: Option<usize>) {
         for index in 0..REPLICA_COUNT {
             if self.get_health(index).needs_probe(self.exchange.now) {
                 self.request_vote(index, CallState::Probe);
+            } else if idle_index == Some(index)
+                && self.request.needs_quorum
+                && self.list_calls_to(index).next().is_none()
+            {
+                self.request_vote(index, CallState::Sample);
             }
         }
     }
@@ -40,6 +45,12 @@ impl<E: Environment> Fetch<'_, E> {
         let (index, now) = (call.purpose.voter_index, self.exchange.now);
         let has_voted =
             matches!(result, Ok(Response::Freshness(vote)) if self.voters[index].record_vote(vote).is_ok());
+        if let Ok(Response::Freshness(vote)) = result.as_ref()
+            && call.purpose.state == CallState::Sample
+        {
+            self.get_health(index).record_vote_latency(now.saturating_sub(call.sent_at));
+            self.get_health(index).set_busy(vote.is_busy);
+        }
         match has_voted && now <= call.sent_at + self.get_vote_timeout() {
             true => self.get_health(index).record_success(),
             false => self.get_health(index).record_failure(now),
@@ -124,7 +135,7 @@ impl<E: Environment> Fetch<'_, E> {
         match call.purpose.state {
             CallState::Expected => call.sent_at + delay,
             CallState::Late => call.sent_at + delay * UNBUDGETED_DELAY_FACTOR,
-            CallState::Overdue | CallState::Probe => Timestamp::MAX,
+            CallState::Overdue | CallState::Probe | CallState::Sample => Timestamp::MAX,
         }
     }
 }

@@ -21,7 +21,7 @@ use super::{
     circuit_breaker::OutageGuard,
     exchange::{Event, Exchange},
     heads::CachedHead,
-    health::{NodeHealth, estimate_hedge_delay, order_replicas},
+    health::{NodeHealth, estimate_hedge_delay, find_only_idle_replica, order_replicas},
     view::Route,
 };
 use crate::{Error, NodeOutcome, Result};
@@ -112,6 +112,8 @@ enum CallState {
     Overdue,
     /// The request only tests whether an avoided replica answers in time again.
     Probe,
+    /// The request only renews the latency estimate of a replica that the quorum has left out.
+    Sample,
 }
 
 impl<'a, E: Environment> Fetch<'a, E> {
@@ -151,8 +153,9 @@ impl<'a, E: Environment> Fetch<'a, E> {
         if self.known_head.is_none() && self.request.query.limit == 1 {
             self.exchange.prefetch_routes();
         }
+        let idle_index = find_only_idle_replica(&self.exchange.route.replica_health, self.exchange.now);
         self.send_requests();
-        self.send_probes();
+        self.send_probes(idle_index);
         loop {
             let mut event = self.exchange.wait_for_event(self.compute_wake_time()).await;
             // Replies usually arrive together, and one round of planning then covers them all.
@@ -161,7 +164,9 @@ impl<'a, E: Environment> Fetch<'a, E> {
                     Event::Sealed => return Ok(None),
                     Event::Deadline => return Err(self.create_error()),
                     Event::Wake => self.mark_overdue_calls(),
-                    Event::Reply(call, result) if call.purpose.state == CallState::Probe => {
+                    Event::Reply(call, result)
+                        if matches!(call.purpose.state, CallState::Probe | CallState::Sample) =>
+                    {
                         self.handle_probe_reply(&call, result)
                     }
                     Event::Reply(call, result) => {

@@ -158,7 +158,13 @@ impl<E: Environment> Fetch<'_, E> {
                 .vote
                 .is_none_or(|vote| prefers_reporter && self.page.is_some() && vote.counter < min_counter)
         };
-        let Some(index) = self.order.into_iter().filter(is_available).min_by_key(lacks_commit) else {
+        // An unmeasured replica can be distant or slow, and only a vote measures it.
+        let rank_replica = |index: &usize| {
+            let health = self.get_health(*index);
+            let is_unmeasured = self.request.needs_quorum && health.round_trip.get_minimum().is_none();
+            (lacks_commit(index), health.get_failure_count(), is_unmeasured)
+        };
+        let Some(index) = self.order.into_iter().filter(is_available).min_by_key(rank_replica) else {
             return;
         };
         let request = ReadRequest {
