@@ -131,6 +131,8 @@ pub enum Request {
         range: KeyRange,
         nonce: BarrierNonce,
     },
+    /// Asks for the successions below any of these shards, which are the newest that the caller knows. Answered by `Routes`.
+    NewRoutes(Vec<ShardId>),
 }
 
 /// What a resumption does if a replica is permanently removed, and several branches of the fork may hold saved writes.

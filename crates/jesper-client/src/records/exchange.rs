@@ -154,6 +154,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         }
         // Checked before waiting, so that the operation has seen the reply that revealed the seal.
         if self.is_sealed() {
+            self.client.record_redirect(&self.route.shard, self.now);
             return Event::Sealed;
         }
         let input = self.wait_for_input(wake_at.max(self.min_wake_at).min(self.deadline)).await;

@@ -26,6 +26,7 @@ mod possible_loss;
 mod publisher;
 mod quorum;
 mod read;
+mod route_refresh;
 mod state_directory;
 mod submit;
 mod transfer_time;
@@ -73,11 +74,12 @@ pub struct RecordClient<E: Environment = NetEnvironment> {
 }
 
 /// The state that all sessions of one identity share.
-struct Shared<E> {
+struct Shared<E: Environment> {
     environment: E,
     lab: LabId,
     view: Arc<PoolView>,
     retry_budget: RequestBudget,
+    route_refresh: route_refresh::RouteRefresh<E>,
     /// Locates the cache of membership updates.
     config: OnceLock<ClientConfig>,
 }
@@ -169,7 +171,8 @@ impl<E: Environment> RecordClient<E> {
 
     fn from_view(environment: E, lab: LabId, view: Arc<PoolView>) -> Self {
         let (retry_budget, config) = Default::default();
-        let shared = Arc::new(Shared { environment, lab, view, retry_budget, config });
+        let route_refresh = route_refresh::RouteRefresh::new();
+        let shared = Arc::new(Shared { environment, lab, view, route_refresh, retry_budget, config });
         Self { shared, watermarks: Arc::default(), timeout: DEFAULT_TIMEOUT }
     }
 

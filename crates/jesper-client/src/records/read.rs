@@ -231,6 +231,7 @@ impl<E: Environment> RecordClient<E> {
 
     /// Returns the route to the newest shard for `key` that this session knows.
     pub(super) async fn find_route(&self, owner: LabId, key: &[u8]) -> Result<Arc<Route>> {
+        self.advance_route_refresh();
         let mut is_refreshed = false;
         loop {
             match self.view().find_route(&owner, key) {

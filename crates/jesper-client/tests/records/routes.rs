@@ -1,5 +1,6 @@
-//! Listing the shards of an owner whose successions need several pages.
+//! Listing the shards of an owner whose successions need several pages, and refreshing an owner's routes.
 
+use jesper_client::ReadOptions;
 use jesper_types::{wire::*, *};
 
 use crate::{driver::*, fake_pool::FakePool};
@@ -55,4 +56,51 @@ fn a_node_that_repeats_one_succession_does_not_end_a_listing() {
         })
     });
     assert_eq!(shard_count, SPLIT_COUNT + 1);
+}
+
+/// Returns how many of 40 shards redirect a client that knew them before they were all split.
+fn count_redirecting_shards(
+    mut answer_refresh: impl FnMut(Vec<std::sync::Arc<Succession>>) -> Reaction,
+) -> usize {
+    let mut pool = FakePool::new();
+    let client = create_client(&pool);
+    split_shards(&mut pool, (0..40).map(|index| 10 * index));
+    let (owner, range) = (pool.owner(), KeyRange::full());
+    run_operation(&client, client.list_shards(owner, &range), |_, request| pool.respond(request)).unwrap();
+    let registry = split_shards(&mut pool, (0..40).map(|index| 10 * index + 5));
+    let mut redirect_count = 0;
+    for index in 0..40 {
+        let mut is_redirected = false;
+        let result =
+            read_value(&client, &format!("k{:05}", 10 * index), ReadOptions::default(), |_, request| {
+                if let Request::NewRoutes(ids) = request {
+                    return answer_refresh(Vec::from_iter(
+                        ids.iter().filter_map(|id| registry.get_succession(id)),
+                    ));
+                }
+                let response = pool.respond(request);
+                is_redirected |= matches!(response, Response::Refused(Refusal::Moved(_)));
+                if matches!(response, Response::Routes(_)) { Reaction::Ignore } else { response.into() }
+            });
+        assert_eq!(result.unwrap(), None);
+        redirect_count += usize::from(is_redirected);
+    }
+    redirect_count
+}
+
+#[test]
+fn three_redirects_refresh_all_routes_of_the_owner() {
+    assert_eq!(count_redirecting_shards(|successions| Response::Routes(successions).into()), 3);
+}
+
+#[test]
+fn an_unanswered_or_forged_refresh_leaves_the_routes_to_redirects() {
+    assert_eq!(count_redirecting_shards(|_| Reaction::Ignore), 40);
+    let redirect_count = count_redirecting_shards(|mut successions| {
+        for succession in &mut successions {
+            std::sync::Arc::make_mut(succession).certificate.certified.receipts.pop();
+        }
+        Response::Routes(successions).into()
+    });
+    assert_eq!(redirect_count, 40);
 }

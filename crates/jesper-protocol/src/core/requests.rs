@@ -15,6 +15,8 @@ use crate::{
 
 /// A redirect carries at most this many successions. It is repeated for every request of a client with old routes.
 const MAX_REDIRECT_SUCCESSIONS: usize = 32;
+/// Every client of an owner can ask for its new routes at the same time.
+const MAX_NEW_ROUTE_SUCCESSIONS: usize = 256;
 
 impl Core {
     /// Handles a request from an authenticated caller. Every `token` gets exactly one reply.
@@ -121,6 +123,18 @@ impl Core {
             Request::Routes { shard, range } => Some(Response::Routes(
                 self.context.shard_registry.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),
             )),
+            Request::NewRoutes(shards) => {
+                let mut successions = Vec::new();
+                for id in shards.iter().take(MAX_ROUTE_SUCCESSIONS) {
+                    let limit = MAX_NEW_ROUTE_SUCCESSIONS - successions.len();
+                    successions.extend(self.context.shard_registry.list_descendants(
+                        id,
+                        &KeyRange::full(),
+                        limit,
+                    ));
+                }
+                Some(Response::Routes(successions))
+            }
             Request::Membership(digest) => {
                 Some(Response::Membership(self.gossip.list_missing_updates(&self.context, &digest)))
             }
