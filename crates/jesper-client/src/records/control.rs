@@ -86,9 +86,29 @@ impl<E: Environment> RecordClient<E> {
     /// Returns shards of `owner` that tile `range`, in key order. One may have split since; reads of
     /// its range then follow the split.
     pub async fn list_shards(&self, owner: LabId, range: &KeyRange) -> Result<Vec<Arc<Shard>>> {
-        let nodes = self.select_route_nodes(owner);
+        self.list_shards_from(&self.select_route_nodes(owner), owner, range).await
+    }
+
+    /// As [`Self::list_shards`] for all keys, but from only two nodes if one answers. The list is outdated if both are.
+    pub async fn sample_shards(&self, owner: LabId) -> Result<Vec<Arc<Shard>>> {
+        let owner_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&owner), 1);
+        let mut other_nodes = self.select_pool_nodes(2);
+        other_nodes.retain(|node| node.lab != owner);
+        other_nodes.truncate(1);
+        match self.list_shards_from(&[owner_nodes, other_nodes].concat(), owner, &KeyRange::full()).await {
+            Err(_) => self.list_shards(owner, &KeyRange::full()).await,
+            result => result,
+        }
+    }
+
+    async fn list_shards_from(
+        &self,
+        nodes: &[NodeId],
+        owner: LabId,
+        range: &KeyRange,
+    ) -> Result<Vec<Arc<Shard>>> {
         let mut remainder = range.clone();
-        while let Some(start) = self.fetch_route_page(&nodes, owner, &remainder).await? {
+        while let Some(start) = self.fetch_route_page(nodes, owner, &remainder).await? {
             remainder.start = start;
             if remainder.is_empty() {
                 break;

@@ -8,14 +8,13 @@ use anyhow::Result;
 use jesper_types::status::{ShardRole, ShardStatus};
 use jesper_types::{Counter, LabId, Member, NodeId, ShardId};
 
-use super::survey::{RECHECK_DELAY, Survey, query_nodes};
-use crate::context::Context;
+use super::survey::{NodeQueries, RECHECK_DELAY, Survey};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the replicas that do not reach their shard's certified counter within [`CATCH_UP_TIMEOUT`].
 pub async fn list_lagging_replicas(
-    context: &Context,
+    queries: &mut NodeQueries<'_>,
     survey: &Survey,
 ) -> Result<BTreeSet<(NodeId, ShardId)>> {
     let mut required_counters = BTreeMap::new();
@@ -35,7 +34,7 @@ pub async fn list_lagging_replicas(
     while !required_counters.is_empty() && started_at.elapsed() < CATCH_UP_TIMEOUT {
         tokio::time::sleep(RECHECK_DELAY).await;
         let nodes = required_counters.keys().map(|(node, _)| *node).collect();
-        let statuses = query_nodes(context, &survey.membership, nodes).await?;
+        let statuses = queries.query_nodes(nodes).await?;
         // A replica no longer mentions a shard whose seal it has replayed.
         required_counters.retain(|(node, id), required_counter| {
             statuses[node].as_ref().ok().is_none_or(|status| {

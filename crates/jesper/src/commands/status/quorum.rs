@@ -10,13 +10,12 @@ use jesper_types::status::{NodeStatus, ShardRole, ShardStatus};
 use jesper_types::{Member, NodeId, QUORUM_SIZE, Shard, ShardId};
 
 use super::peer_reports::{list_isolated_nodes, list_unreachable_nodes};
-use super::survey::{Survey, query_nodes};
-use crate::context::Context;
+use super::survey::{NodeQueries, Survey};
 
 /// Returns the shards that need their last writer, which is down, has lost its term or reaches fewer than three
 /// copies, with that writer if it is known.
 pub async fn list_missing_writers(
-    context: &Context,
+    queries: &mut NodeQueries<'_>,
     client: &RecordClient,
     survey: &Survey,
 ) -> Result<BTreeMap<ShardId, Option<Member>>> {
@@ -30,7 +29,7 @@ pub async fn list_missing_writers(
         join_all(shards.map(async |shard| (shard, find_last_writer(client, survey, shard).await))).await;
     let mut nodes = BTreeSet::from_iter(writers.iter().filter_map(|(_, writer)| Some(writer.as_ref()?.node)));
     nodes.retain(|node| !survey.nodes.contains_key(node) && !survey.membership.is_retired(node));
-    let statuses = query_nodes(context, &survey.membership, nodes).await?;
+    let statuses = queries.query_nodes(nodes).await?;
     let is_up = |shard: &Shard, writer: Member| {
         let result = survey.nodes.get(&writer.node).or(statuses.get(&writer.node));
         let is_writing = |report: &ShardStatus| report.id == shard.id && report.role == ShardRole::Writer;

@@ -1,12 +1,14 @@
 //! Collects the facts behind `jesper status`. Membership, shard lineages and evidence are verified; what a node
 //! reports about itself is not.
 
+mod node_queries;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use jesper_client::{RecordClient, Verified};
 use jesper_types::status::{Counters, NodeStatus, ShardRole, ShardStatus};
 use jesper_types::{
@@ -14,18 +16,15 @@ use jesper_types::{
 };
 use serde::Serialize;
 
+pub use self::node_queries::NodeQueries;
+use self::node_queries::NodeStatuses;
 use super::lag::list_lagging_replicas;
 use super::quorum::list_missing_writers;
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Below the usual limit of 1,024 open files.
-const MAX_OPEN_CONNECTIONS: usize = 500;
-
 const MAX_RECHECK_COUNT: usize = 3;
 pub const RECHECK_DELAY: Duration = Duration::from_millis(200);
-
-type NodeStatuses = BTreeMap<NodeId, jesper_client::Result<NodeStatus>>;
 
 pub struct Survey {
     pub membership: Arc<Membership>,
@@ -60,8 +59,7 @@ impl Survey {
     /// Surveys the nodes and shards of the lab named `lab_name`, or of all labs.
     pub async fn collect(context: &Context, lab_name: Option<&str>) -> Result<Self> {
         let client = connect(context)?;
-        // Listing the evidence also refreshes the membership.
-        let evidence = client.list_evidence().await?;
+        client.refresh_membership().await?;
         let membership = client.get_membership();
         let lab = match lab_name {
             Some(name) => Some(client.resolve_lab(name).await?),
@@ -69,13 +67,31 @@ impl Survey {
         };
         let quota_lab = lab.unwrap_or(client.lab());
         let owners = BTreeSet::from_iter(membership.list_labs().map(|lab| lab.id).chain(lab));
-        let mut shards = list_shards(&client, &owners, lab).await?;
-        shards.sort_by_cached_key(|shard| membership.get_lab_name(&shard.descriptor.owner));
         let labs = owners.iter().filter(|owner| lab.is_none_or(|lab| lab == **owner));
-        let nodes = labs.flat_map(|lab| membership.list_lab_nodes(lab)).chain(list_replica_nodes(&shards));
-        let nodes = nodes.filter(|node| !membership.is_retired(node)).collect();
-        let (nodes, tier) =
-            tokio::join!(query_nodes(context, &membership, nodes), fetch_tier(&client, quota_lab));
+        let lab_nodes = labs.flat_map(|lab| membership.list_lab_nodes(lab));
+        let lab_nodes = lab_nodes.filter(|node| !membership.is_retired(node)).collect();
+        let queries = &mut NodeQueries::new(context, membership.clone())?;
+        let (shards, nodes, evidence, tier) = tokio::join!(
+            sample_shards(&client, &owners),
+            queries.query_nodes(lab_nodes),
+            client.list_evidence(),
+            fetch_tier(&client, quota_lab)
+        );
+        let (evidence, mut shards, mut nodes) = (evidence?, shards?, nodes?);
+        let listed_ids = BTreeSet::from_iter(shards.iter().map(|shard| shard.id));
+        shards.retain(|shard| is_surveyed(shard, lab));
+        shards.sort_by_cached_key(|shard| membership.get_lab_name(&shard.descriptor.owner));
+        let other_nodes = list_replica_nodes(&shards)
+            .filter(|node| !nodes.contains_key(node) && !membership.is_retired(node));
+        nodes.extend(queries.query_nodes(other_nodes.collect()).await?);
+        // Both nodes that have listed an owner's shards can lack a seal.
+        let reports = nodes.values().flatten().flat_map(|status| &status.shards);
+        let unlisted = reports.filter(|report| {
+            !listed_ids.contains(&report.id)
+                && owners.contains(&report.owner)
+                && client.get_lineage(&report.id).is_empty()
+        });
+        let outdated_owners = unlisted.map(|report| report.owner).collect();
         let limit_bytes = tier.map(|tier| membership.get_storage_quota(tier));
         let quota = Quota { lab: membership.get_lab_name(&quota_lab), tier, used_bytes: 0, limit_bytes };
         let mut survey = Self {
@@ -92,11 +108,11 @@ impl Survey {
             shard_reports: BTreeMap::new(),
             lagging_replicas: BTreeSet::new(),
         };
-        survey.add_statuses(nodes?, |_| true);
-        survey.recheck_unreported_shards(context, &client).await?;
-        survey.lagging_replicas = list_lagging_replicas(context, &survey).await?;
-        survey.peers = survey.query_peers(context, quota_lab).await?;
-        survey.missing_writers = list_missing_writers(context, &client, &survey).await?;
+        survey.add_statuses(nodes, |_| true);
+        survey.recheck_unreported_shards(queries, &client, outdated_owners).await?;
+        survey.lagging_replicas = list_lagging_replicas(queries, &survey).await?;
+        survey.peers = survey.query_peers(queries, quota_lab).await?;
+        survey.missing_writers = list_missing_writers(queries, &client, &survey).await?;
         lab.inspect(|lab| survey.separate_replicated_shards(*lab));
         survey.losses = client.list_possible_losses(&survey.shards);
         let owned_shards = survey.shards.iter().filter(|shard| shard.descriptor.owner == quota_lab);
@@ -173,7 +189,11 @@ impl Survey {
         self.peers.extend(others.filter_map(|(node, result)| Some((node, result.ok()?))));
     }
 
-    async fn query_peers(&self, context: &Context, lab: LabId) -> Result<BTreeMap<NodeId, NodeStatus>> {
+    async fn query_peers(
+        &self,
+        queries: &mut NodeQueries<'_>,
+        lab: LabId,
+    ) -> Result<BTreeMap<NodeId, NodeStatus>> {
         let statuses = self.nodes.iter().filter(|(node, _)| node.lab == lab).flat_map(|(_, result)| result);
         let mut peers = BTreeSet::from_iter(statuses.flat_map(|status| status.peers.iter().copied()));
         peers.retain(|peer| {
@@ -181,7 +201,7 @@ impl Survey {
                 && self.membership.is_known_node(peer)
                 && !self.membership.is_retired(peer)
         });
-        let results = query_nodes(context, &self.membership, peers).await?;
+        let results = queries.query_nodes(peers).await?;
         Ok(results.into_iter().filter_map(|(node, result)| Some((node, result.ok()?))).collect())
     }
 
@@ -200,11 +220,18 @@ impl Survey {
     }
 
     /// A shard that is sealed during the survey lacks reports, and so does a successor that its replicas have yet to open.
-    async fn recheck_unreported_shards(&mut self, context: &Context, client: &RecordClient) -> Result<()> {
+    /// The shards of `outdated_owners` are listed again in any case.
+    async fn recheck_unreported_shards(
+        &mut self,
+        queries: &mut NodeQueries<'_>,
+        client: &RecordClient,
+        mut outdated_owners: BTreeSet<LabId>,
+    ) -> Result<()> {
         for _ in 0..MAX_RECHECK_COUNT {
             let (unreported, reported): (Vec<_>, Vec<_>) =
                 self.shards.iter().partition(|shard| self.is_unreported(shard));
-            let owners = BTreeSet::from_iter(unreported.iter().map(|shard| shard.descriptor.owner));
+            let mut owners = std::mem::take(&mut outdated_owners);
+            owners.extend(unreported.iter().map(|shard| shard.descriptor.owner));
             let reported_ids = BTreeSet::from_iter(reported.iter().map(|shard| shard.id));
             if owners.is_empty() {
                 break;
@@ -220,7 +247,7 @@ impl Survey {
                 .filter(|node| {
                     !self.membership.is_retired(node) && self.nodes.get(node).is_none_or(Result::is_ok)
                 });
-            let statuses = query_nodes(context, &self.membership, nodes.collect()).await?;
+            let statuses = queries.query_nodes(nodes.collect()).await?;
             self.shard_reports.retain(|id, _| reported_ids.contains(id));
             self.add_statuses(statuses, |id| !reported_ids.contains(id));
         }
@@ -260,32 +287,31 @@ async fn list_shards(
     let range = KeyRange::full();
     let mut shards =
         try_join_all(owners.iter().map(|&owner| client.list_shards(owner, &range))).await?.concat();
-    if let Some(lab) = lab {
-        shards.retain(|shard| {
-            shard.descriptor.owner == lab
-                || shard.descriptor.replicas.iter().any(|replica| replica.node.lab == lab)
-        });
-    }
+    shards.retain(|shard| is_surveyed(shard, lab));
     Ok(shards)
 }
 
-pub async fn query_nodes(
-    context: &Context,
-    membership: &Membership,
-    nodes: BTreeSet<NodeId>,
-) -> Result<NodeStatuses> {
-    let mut statuses = BTreeMap::new();
-    for batch in Vec::from_iter(nodes).chunks(MAX_OPEN_CONNECTIONS) {
-        // Dropping the batch's client closes its connections.
-        let client = connect(context)?;
-        client.apply_membership_updates(
-            &membership.list_missing_updates(&client.get_membership().compute_digest()),
-        );
-        statuses.extend(
-            batch.iter().copied().zip(join_all(batch.iter().map(|&node| client.get_node_status(node))).await),
-        );
-    }
-    Ok(statuses)
+/// Lists the shards of `owners` from few nodes, and verifies their lineages on all cores.
+async fn sample_shards(client: &RecordClient, owners: &BTreeSet<LabId>) -> Result<Vec<Arc<Shard>>> {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let start_thread = |owners: &[LabId]| {
+        let (client, owners) = (client.clone(), owners.to_vec());
+        // On the runtime's own threads, the verification would delay the nodes' reports past their timeout.
+        tokio::task::spawn_blocking(move || {
+            let lists = try_join_all(owners.into_iter().map(|owner| client.sample_shards(owner)));
+            tokio::runtime::Handle::current().block_on(lists)
+        })
+    };
+    let owners = Vec::from_iter(owners.iter().copied());
+    let results = try_join_all(owners.chunks(owners.len().div_ceil(thread_count)).map(start_thread)).await?;
+    Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.concat().concat())
+}
+
+fn is_surveyed(shard: &Shard, lab: Option<LabId>) -> bool {
+    let descriptor = &shard.descriptor;
+    lab.is_none_or(|lab| {
+        descriptor.owner == lab || descriptor.replicas.iter().any(|replica| replica.node.lab == lab)
+    })
 }
 
 /// Returns the tier of `lab` in the tally of the client's own lab.
