@@ -29,6 +29,8 @@ const MAX_RECENT_TASKS: usize = 8192;
 const MAX_PENDING_SAVES: usize = 32_768;
 /// A receipt's save is retried for this long, even if nobody waits for it.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The delay between two writes grows to 1.6 s, so the counts are complete soon after an outage.
+const MAX_RETRY_DOUBLINGS: u32 = 4;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Acceptor {
@@ -115,10 +117,7 @@ impl Acceptor {
         let save = tokio::spawn(async move {
             let _permit = permit;
             let receipt = countersigner.countersign_result(result, is_confirmed).await?;
-            let started_at = Instant::now();
-            retry_write(&client, &receipt)
-                .await
-                .inspect(|_| countersigner.record_save_latency(started_at.elapsed()))
+            retry_write(&client, &receipt).await
         });
         let save =
             save.map(|joined| joined.map_err(|error| error.to_string())?.map_err(|error| error.to_string()));
@@ -150,7 +149,7 @@ async fn retry_write(client: &RecordClient, receipt: &WorkReceipt) -> Result<Att
             Err(_) if started_at.elapsed() < SAVE_TIMEOUT => failure_count += 1,
             result => return result,
         }
-        tokio::time::sleep(compute_backoff(failure_count)).await;
+        tokio::time::sleep(compute_backoff(failure_count.min(MAX_RETRY_DOUBLINGS))).await;
     }
 }
 

@@ -12,16 +12,14 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{JobError, Result};
 
-/// The least time between two batches, less the latency of a save: a slow writer forms batches by itself.
-/// The first result after a longer pause does not wait.
-const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The least time between two batches. The first result after a longer pause does not wait.
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Countersigner {
     client: RecordClient,
     key: SecretKey,
     open_batch: Mutex<Batch>,
     chain: Mutex<SignatureChain>,
-    save_latency: Mutex<Duration>,
 }
 
 struct Batch {
@@ -32,7 +30,7 @@ struct Batch {
 impl Countersigner {
     pub fn new(client: RecordClient, key: SecretKey) -> Arc<Self> {
         let open_batch = Mutex::new(Batch { acceptances: Vec::new(), due_at: Instant::now() });
-        Arc::new(Self { client, key, open_batch, chain: Mutex::default(), save_latency: Mutex::default() })
+        Arc::new(Self { client, key, open_batch, chain: Mutex::default() })
     }
 
     pub async fn countersign_result(
@@ -45,11 +43,6 @@ impl Countersigner {
         let signature = self.enqueue_acceptance(payload).await;
         let signature = signature.map_err(|_| JobError::Unavailable("the node is stopping".into()))?;
         Ok(WorkReceipt { acceptance: Signed { payload, signature }, worker_signature: result.signature })
-    }
-
-    pub fn record_save_latency(&self, latency: Duration) {
-        let mut average = self.save_latency.lock();
-        *average = (*average * 3 + latency.min(2 * BATCH_INTERVAL)) / 4;
     }
 
     fn enqueue_acceptance(self: &Arc<Self>, acceptance: Acceptance) -> oneshot::Receiver<Signature> {
@@ -66,8 +59,7 @@ impl Countersigner {
         if due_at > Instant::now() {
             tokio::time::sleep_until(due_at).await;
         }
-        let interval = BATCH_INTERVAL.saturating_sub(*self.save_latency.lock());
-        let next_batch = Batch { acceptances: Vec::new(), due_at: Instant::now() + interval };
+        let next_batch = Batch { acceptances: Vec::new(), due_at: Instant::now() + BATCH_INTERVAL };
         let Batch { acceptances, .. } = std::mem::replace(&mut *self.open_batch.lock(), next_batch);
         let verifier = self.client.verifier();
         let digests = Vec::from_iter(
