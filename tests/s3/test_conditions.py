@@ -4,6 +4,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from botocore.exceptions import ClientError
 
 from support import expect_error, read_object, send_request, sign_headers
@@ -73,3 +74,16 @@ def test_copy_onto_itself_never_undoes_a_concurrent_put(s3, target):
             stop_event.set()
     for copy in copies:
         copy.result()
+
+
+def test_not_modified_response_has_the_cache_headers(s3, target):
+    etag = s3.put_object(**target, Body=b"data", CacheControl="max-age=60")["ETag"]
+    for read in (s3.get_object, s3.head_object):
+        with pytest.raises(ClientError) as raised:
+            read(**target, IfNoneMatch=etag)
+        response = raised.value.response["ResponseMetadata"]
+        assert response["HTTPStatusCode"] == 304
+        assert (response["HTTPHeaders"]["etag"], response["HTTPHeaders"]["cache-control"]) == (
+            etag,
+            "max-age=60",
+        )

@@ -22,10 +22,12 @@ use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
 
 const MAX_PAGE_ENTRIES: usize = 1000;
-/// Each large common prefix costs a round trip, so a page is truncated after this time.
-const MAX_PAGE_DURATION: Duration = Duration::from_secs(5);
+/// Each large common prefix costs a round trip, so a page is truncated after this time. pyarrow waits for 3 s.
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(2);
 /// The smallest number of keys that one read of a listing with a delimiter asks for.
 const MIN_SCAN_KEYS: usize = 64;
+/// While each read finds only one common prefix, one read in this many tests whether more keys would span several.
+const LONG_SCAN_INTERVAL: usize = 8;
 const INVALID_XML_TEXT: &str = "\u{1}";
 /// Starts with a Unicode noncharacter, and precedes the hexadecimal form of a name.
 const BINARY_MARKER_PREFIX: &str = "\u{fdd0}hex-";
@@ -197,7 +199,7 @@ impl Gateway {
         let deadline = Instant::now() + MAX_PAGE_DURATION;
         let mut page = Page { entries: Vec::new(), next_marker: None };
         let mut scan_limit = if selection.delimiter.is_empty() { selection.limit + 1 } else { MIN_SCAN_KEYS };
-        loop {
+        for read_index in 0.. {
             let previous_count = page.entries.len();
             let range = selection
                 .build_range(&bucket.namespace, page.entries.last().map_or(marker, |(name, _)| name));
@@ -215,11 +217,16 @@ impl Gateway {
                 page.mark_truncated();
             }
             if is_complete || page.next_marker.is_some() || selection.limit == 0 {
-                return Ok(page);
+                break;
             }
-            let missing_count = selection.limit + 1 - page.entries.len();
-            scan_limit = (16 * (page.entries.len() - previous_count)).min(missing_count).max(MIN_SCAN_KEYS);
+            let (missing_count, new_count) =
+                (selection.limit + 1 - page.entries.len(), page.entries.len() - previous_count);
+            scan_limit = match new_count {
+                ..=1 if read_index % LONG_SCAN_INTERVAL != 0 => MIN_SCAN_KEYS,
+                _ => (missing_count * scan_limit / new_count.max(1)).clamp(MIN_SCAN_KEYS, MAX_PAGE_ENTRIES),
+            };
         }
+        Ok(page)
     }
 }
 

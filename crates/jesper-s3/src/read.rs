@@ -5,12 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use hyper::header::{CACHE_CONTROL, ETAG, EXPIRES};
 use hyper::{HeaderMap, Uri};
 use jesper_client::{Object, ObjectInfo};
 use s3s::dto::{
     self, CopySource, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob,
 };
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
 use crate::attributes::{
@@ -84,7 +85,7 @@ impl Gateway {
         info: &ObjectInfo,
     ) -> S3Result<(S3Response<HeadObjectOutput>, Range<u64>)> {
         if !check_read_conditions(request_headers, "", info)? {
-            return Err(s3_error!(NotModified));
+            return Err(create_not_modified_error(info, uri)?);
         }
         let range = match range {
             Some(range) if self.check_range_condition(request_headers, info).await? => Some(range),
@@ -115,6 +116,17 @@ impl Gateway {
         let bucket = self.open_bucket(bucket_name).await?;
         self.client.get(bucket.owner, &bucket.build_key(name)?).await.map_s3_error()
     }
+}
+
+/// A 304 response repeats the headers with which a cache updates its copy (RFC 9110, section 15.4.5).
+fn create_not_modified_error(info: &ObjectInfo, uri: &Uri) -> S3Result<S3Error> {
+    let mut stored = build_content_headers(&info.metadata.system, uri)?;
+    let cache_headers =
+        [CACHE_CONTROL, EXPIRES].into_iter().filter_map(|name| Some((name.clone(), stored.remove(name)?)));
+    let etag = get_etag(info).to_http_header().map_err(S3Error::internal_error)?;
+    let mut error = s3_error!(NotModified);
+    error.set_headers(cache_headers.chain([(ETAG, etag)]).collect());
+    Ok(error)
 }
 
 pub(crate) fn stream_bytes(object: &Object, bytes: Range<u64>) -> BoxStream<'static, S3Result<Bytes>> {

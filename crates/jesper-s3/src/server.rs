@@ -8,14 +8,16 @@ use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::GracefulShutdown;
 use jesper_client::Client;
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{HttpError, HttpRequest, HttpResponse};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::access::RequestFilter;
 use crate::binary_keys::replace_binary_key;
@@ -24,8 +26,13 @@ use crate::copy_source::EscapingRoute;
 use crate::gateway::Gateway;
 use crate::xml_body::record_xml_body;
 
-/// Further connections wait in the listen backlog.
-const MAX_CONNECTIONS: usize = 1024;
+/// A further connection replaces the oldest idle one, or is refused.
+const MAX_CONNECTIONS: u32 = 1024;
+/// The time in which a connection that is asked to close does so if it is idle.
+const EVICTION_TIMEOUT: Duration = Duration::from_millis(2);
+const MAX_EVICTION_ATTEMPTS: usize = 64;
+/// The time in which a refused client can read the refusal.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Closes a connection that sends no complete request head for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closes a connection whose client accepts no byte of a response for this long, which frees the prefetched chunks.
@@ -50,12 +57,17 @@ pub async fn serve_requests(
 ) {
     let secret_key = Arc::<str>::from(&*credentials.secret_key);
     let service = build_service(client, credentials);
-    let (connections, permits) = (GracefulShutdown::new(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
+    let (eviction, cancellation) = (Arc::new(Notify::new()), CancellationToken::new());
     let mut shutdown = std::pin::pin!(shutdown);
     loop {
-        let (socket, permit) = tokio::select! {
-            accepted = accept_connection(&listener, permits.clone()) => accepted,
+        let socket = tokio::select! {
+            socket = accept_connection(&listener) => socket,
             () = &mut shutdown => break,
+        };
+        let Some(permit) = acquire_permit(&permits, &eviction).await else {
+            tokio::spawn(timeout(LINGER_TIMEOUT, refuse_connection(socket)));
+            continue;
         };
         let (service, secret_key) = (service.clone(), secret_key.clone());
         let connection = http1::Builder::new()
@@ -68,16 +80,26 @@ pub async fn serve_requests(
                     handle_request(service.clone(), request)
                 }),
             );
-        let connection = connections.watch(connection);
+        let (eviction, cancellation) = (eviction.clone(), cancellation.clone());
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
+            let mut connection = std::pin::pin!(connection);
+            let close_request = cancellation.run_until_cancelled(eviction.notified());
+            let result = tokio::select! {
+                result = &mut connection => result,
+                _ = close_request => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+            };
+            if let Err(error) = result {
                 tracing::debug!(%error, "a connection failed");
             }
             drop(permit);
         });
     }
     drop(listener);
-    if tokio::time::timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
+    cancellation.cancel();
+    if timeout(SHUTDOWN_TIMEOUT, permits.acquire_many(MAX_CONNECTIONS)).await.is_err() {
         tracing::warn!("requests were still in flight after the shutdown timeout of {SHUTDOWN_TIMEOUT:?}");
     }
 }
@@ -104,14 +126,32 @@ fn build_service(client: Client, credentials: Credentials) -> S3Service {
     builder.build()
 }
 
-async fn accept_connection(
-    listener: &TcpListener,
-    permits: Arc<Semaphore>,
-) -> (TcpStream, OwnedSemaphorePermit) {
-    let permit = permits.acquire_owned().await.expect("the semaphore is never closed");
+/// Asks the oldest connections to close, until one does. A busy one first finishes its response.
+async fn acquire_permit(permits: &Arc<Semaphore>, eviction: &Notify) -> Option<OwnedSemaphorePermit> {
+    for _ in 0..MAX_EVICTION_ATTEMPTS {
+        if let Ok(permit) = timeout(EVICTION_TIMEOUT, permits.clone().acquire_owned()).await {
+            return permit.ok();
+        }
+        eviction.notify_one();
+    }
+    None
+}
+
+async fn refuse_connection(mut socket: TcpStream) -> std::io::Result<u64> {
+    let message = format!("all {MAX_CONNECTIONS} connections of the gateway are busy");
+    tracing::warn!("refused a connection: {message}");
+    let body = format!("<Error><Code>SlowDown</Code><Message>{message}</Message></Error>");
+    let head =
+        format!("HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-length: {}", body.len());
+    socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await?;
+    // Closing a socket with unread input resets the connection, which can discard the response.
+    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+}
+
+async fn accept_connection(listener: &TcpListener) -> TcpStream {
     loop {
         match listener.accept().await.and_then(|(socket, _)| configure_socket(&socket).map(|()| socket)) {
-            Ok(socket) => return (socket, permit),
+            Ok(socket) => return socket,
             Err(error) => tracing::warn!(%error, "cannot accept a connection"),
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
