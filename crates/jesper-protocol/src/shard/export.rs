@@ -1,7 +1,7 @@
 //! The source's side of catching up. State transfers share the node's repair bandwidth budget, and one flush
 //! exports about one page, so that commits and reads never wait for more.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use jesper_store::{Export, MAX_ITEMS_PER_PAGE, ReadAccount, ReadTicket};
 use jesper_types::*;
@@ -10,6 +10,7 @@ use super::{LocalShard, validation::opens_term};
 use crate::{
     SECOND,
     context::Context,
+    copy_window::PageWindow,
     message::{FetchMode, FetchReply, FetchRequest, ShardMessage, TransferTarget},
 };
 
@@ -17,11 +18,6 @@ const MAX_EXPORT_COUNT: usize = 12;
 /// One lab must not occupy all of a shard's transfers, because failover and repair need them.
 const MAX_EXPORTS_PER_LAB: usize = 4;
 const EXPORT_TIMEOUT: u64 = 15 * SECOND;
-/// What one transfer may have in transit, so that a long round trip does not limit its rate.
-const WINDOW_PAGES: usize = 16;
-const WINDOW_BYTES: usize = 4 << 20;
-/// Each acknowledged page adds one, so an abandoned transfer wastes little more than it has delivered.
-const INITIAL_WINDOW_PAGES: usize = 4;
 /// After this time a transfer sends a page even if other shards' transfers fill every flush.
 const MAX_PAGE_DELAY: u64 = SECOND / 10;
 pub(super) const MAX_TAIL_REPLY_BYTES: usize = 8 << 20;
@@ -34,8 +30,7 @@ struct Transfer {
     export: Export,
     target: TransferTarget,
     next_index: u64,
-    /// The sizes of the pages in transit, oldest first.
-    unacknowledged_bytes: VecDeque<usize>,
+    window: PageWindow,
     active_at: Timestamp,
     /// False for a writer's index, which is needed for failover and is not throttled.
     has_values: bool,
@@ -90,10 +85,7 @@ impl Exports {
         page_index: u64,
     ) {
         if let Some(transfer) = self.0.get_mut(&from).filter(|transfer| transfer.id == id) {
-            while transfer.unacknowledged_bytes.len() as u64 > transfer.next_index.saturating_sub(page_index)
-            {
-                transfer.unacknowledged_bytes.pop_front();
-            }
+            transfer.window.acknowledge_pages(context.now, page_index);
             self.send_pages(context, shard, from);
         }
     }
@@ -117,7 +109,7 @@ impl Exports {
             let (reply, is_last) = match page {
                 Ok(page) => {
                     let byte_count = page.byte_count();
-                    transfer.unacknowledged_bytes.push_back(byte_count);
+                    transfer.window.record_page(context.now, byte_count);
                     context.budgets.exported_item_count += page.items.len();
                     if transfer.has_values {
                         context.budgets.transfer.record_page(to.lab, byte_count, missing_copy_count);
@@ -146,11 +138,9 @@ impl Exports {
 
 impl Transfer {
     fn can_send_page(&self, context: &Context, shard: ShardId, to: &NodeId) -> bool {
-        let acknowledged_count = self.next_index as usize - self.unacknowledged_bytes.len();
-        self.unacknowledged_bytes.len() < WINDOW_PAGES.min(INITIAL_WINDOW_PAGES + acknowledged_count)
+        self.window.has_room()
             && !ReadTicket::is_pending(&self.ticket)
             && !(self.has_values && context.peers.withheld_values.has_request((shard, to.lab)))
-            && self.unacknowledged_bytes.iter().sum::<usize>() < WINDOW_BYTES
             && (context.budgets.transfer.can_send_page(&to.lab) || !self.has_values || self.next_index == 0)
     }
 }
@@ -207,7 +197,7 @@ impl LocalShard {
                     export,
                     target,
                     next_index: 0,
-                    unacknowledged_bytes: VecDeque::new(),
+                    window: PageWindow::default(),
                     active_at: context.now,
                     has_values: request.with_values,
                     pinned_bytes: 0,
