@@ -60,6 +60,7 @@ impl LabDirectory {
                 .metrics_address
                 .or(derive_metrics_address(listen_address, METRICS_PORT_OFFSET)),
             disk_limit_bytes: options.disk_limit_bytes,
+            relay_bytes_per_second: None,
             jobs: options.jobs.clone(),
             data_keys: self.get_data_keys(),
         };

@@ -30,6 +30,8 @@ pub struct NodeConfig {
     pub metrics_address: Option<SocketAddr>,
     /// The node refuses writes when its store has this size.
     pub disk_limit_bytes: Option<u64>,
+    /// The most that the node sends as a relay of other labs' large values. The default is 250 MB a second.
+    pub relay_bytes_per_second: Option<u64>,
     #[serde(default)]
     pub jobs: WorkerSettings,
     /// The scheduler and retention read the lab's private namespaces with these.

@@ -43,7 +43,7 @@ pub fn open_core(config: &NodeConfig, node_directory: &Path) -> Result<(Core, Pa
     }
     disk.create_subdirectory(JOBS_DIRECTORY).map_err(StoreError::Io)?;
     let opened_directory = disk.create_descriptor_path().map_err(StoreError::Io)?;
-    let core = Core::new(
+    let mut core = Core::new(
         node,
         config.secret_key.clone(),
         Arc::new(membership),
@@ -52,5 +52,6 @@ pub fn open_core(config: &NodeConfig, node_directory: &Path) -> Result<(Core, Pa
         rand::random(),
         read_clocks(),
     );
+    config.relay_bytes_per_second.inspect(|&byte_rate| core.set_relay_bytes_per_second(byte_rate));
     Ok((core, opened_directory))
 }

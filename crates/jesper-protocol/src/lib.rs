@@ -11,6 +11,7 @@ mod copy_window;
 mod core;
 mod damaged_store;
 mod disk_stalls;
+mod distribution;
 mod divergence;
 pub mod gossip;
 mod gossip_message;
@@ -38,6 +39,7 @@ mod writer_assignments;
 
 pub use self::core::Core;
 pub use context::Output;
+pub use distribution::DistributionMessage;
 pub use message::{AgeMessage, AgeSample, LinkMessage, PeerMessage, ShardMessage};
 pub use timer::ClockReadings;
 

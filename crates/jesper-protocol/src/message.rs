@@ -7,7 +7,7 @@ use bytes::Bytes;
 use jesper_store::{MAX_ITEMS_PER_PAGE, ResumePoint, TransferPage};
 use jesper_types::{status::SuspicionReason, wire::Record, *};
 
-use crate::gossip_message::GossipMessage;
+use crate::{distribution::DistributionMessage, gossip_message::GossipMessage};
 
 /// Commits with more bytes than this use the bulk lane.
 const BULK_COMMIT_BYTES: usize = 256 << 10;
@@ -52,6 +52,7 @@ pub enum PeerMessage {
         #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, (ShardId, u64), _>")]
         Vec<(ShardId, u64)>,
     ),
+    Distribution(DistributionMessage),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -420,13 +421,22 @@ impl PeerMessage {
                 | Self::WriterAssignments { .. }
                 | Self::DiskStalled
                 | Self::Lease(_)
+                | Self::Distribution(
+                    DistributionMessage::Answer { .. }
+                        | DistributionMessage::DeclineRelay { .. }
+                        | DistributionMessage::Stored { .. }
+                )
         )
     }
 
     /// Returns whether the message may be large, so that it must not delay small ones.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Shard(_, ShardMessage::Append { commit, .. }) => commit.count_bytes() > BULK_COMMIT_BYTES,
+            Self::Distribution(DistributionMessage::Piece { .. }) => true,
+            Self::Shard(_, ShardMessage::Append { commit, .. })
+            | Self::Distribution(DistributionMessage::Append { commit, .. }) => {
+                commit.count_bytes() > BULK_COMMIT_BYTES
+            }
             Self::Shard(_, ShardMessage::Fetched { reply, .. }) => reply.is_bulk(),
             Self::Audit(_, AuditMessage::Answer { answers, .. }) => {
                 let count_bytes = |answer: &AuditAnswer| {

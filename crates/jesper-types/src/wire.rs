@@ -20,6 +20,8 @@ use crate::{
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
 /// A page carries values until their total reaches this size.
 pub const MAX_PAGE_VALUE_BYTES: usize = 2 << 20;
+/// A value of this size needs credit from the writer, and can reach the replicas ahead of its commit.
+pub const LARGE_VALUE_BYTES: usize = 32 << 10;
 /// The most successions in one response.
 pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
 /// The longest time for which a replica holds a [`Request::WaitForChange`].
@@ -133,6 +135,10 @@ pub enum Request {
     },
     /// Asks for the successions below any of these shards, which are the newest that the caller knows. Answered by `Routes`.
     NewRoutes(Vec<ShardId>),
+    /// To a node of the caller's lab. The random `uploader_id` identifies the process. Answered by `UploadStatus`.
+    UploadStatus {
+        uploader_id: u64,
+    },
 }
 
 /// What a resumption does if a replica is permanently removed, and several branches of the fork may hold saved writes.
@@ -233,6 +239,15 @@ pub enum Response {
     /// Another change has this reservation.
     VersionReserved(VersionReservation),
     ReadBarrier(Box<BarrierProof>),
+    UploadStatus(UploadStatus),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UploadStatus {
+    /// The bytes of large values that the uploader may have in flight to this node.
+    pub credit_bytes: u64,
+    /// It changes whenever the node advances any large value.
+    pub progress_count: u64,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

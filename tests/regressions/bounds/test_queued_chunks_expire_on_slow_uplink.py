@@ -5,14 +5,11 @@ The control has 200 Mbit/s.
 
 import os
 
-import pytest
-
 from regressions.harness.network_faults import limit_lab_bandwidth
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
 
 
-@pytest.mark.xfail(strict=False, reason="the last commit can wait behind commits that are already certified")
 def test_queued_chunks_expire_on_slow_uplink(is_control):
     with Pool() as pool:
         limit_lab_bandwidth(pool, "lab-00", 200 if is_control else 20)

@@ -1,43 +1,116 @@
-//! Limits the chunk bytes that one client has in flight to each shard, over all its uploads and downloads.
-//!
-//! A gateway can have hundreds of those. Past the queue limits of the nodes, their chunks would be dropped
-//! and sent again. A chunk that waits here has not started its timeout.
+//! Limits the chunks that transfers hold in memory, and the chunk bytes that a client requests from one shard.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-pub(super) use jesper_net::Direction;
-use jesper_types::ShardId;
+use jesper_types::{ShardId, Timestamp};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::Result;
+use super::{Client, MAX_CHUNKS_IN_FLIGHT};
+use crate::{Environment, RecordClient, Result};
 
-const WINDOW_BYTES: usize = 48 << 20;
+/// The chunks that all transfers of one client share, beyond the [`MAX_CHUNKS_IN_FLIGHT`] of each.
+pub(super) const SHARED_CHUNK_COUNT: usize = 64;
+/// A transfer may hold as many chunks as it has finished within this time.
+const RATE_INTERVAL_US: u64 = 1_000_000;
+/// It fits in the send queue of one replica's connection.
+const SHARD_WINDOW_BYTES: usize = 60 << 20;
 
-/// The shard is `None` for an owner whose routes are not known yet.
-type WindowId = (Direction, Option<ShardId>);
+pub(super) struct ChunkWindows {
+    shared_chunks: Arc<Semaphore>,
+    /// The shard is `None` for an owner whose routes are not known yet.
+    shard_windows: Mutex<HashMap<Option<ShardId>, Arc<Semaphore>>>,
+}
+
+/// The chunks of one upload or download. Only a transfer that is fast enough to need shared chunks takes them.
+pub(super) struct TransferWindow {
+    records: RecordClient,
+    shared_chunks: Arc<Semaphore>,
+    state: Mutex<TransferState>,
+    change: Notify,
+}
 
 #[derive(Default)]
-pub(super) struct ChunkWindows(Mutex<HashMap<WindowId, Arc<Semaphore>>>);
+struct TransferState {
+    chunk_count: usize,
+    shared_permits: Vec<OwnedSemaphorePermit>,
+    finish_times: VecDeque<Timestamp>,
+}
+
+/// Counts a chunk as held until it is dropped.
+pub(super) struct ChunkPermit(Arc<TransferWindow>);
+
+impl Client {
+    pub(super) fn create_transfer_window(&self) -> Arc<TransferWindow> {
+        let (records, shared_chunks) =
+            (self.upload_records.clone(), self.chunk_windows.shared_chunks.clone());
+        Arc::new(TransferWindow { records, shared_chunks, state: Mutex::default(), change: Notify::new() })
+    }
+}
 
 impl ChunkWindows {
-    /// Runs `transfer` once its window has room for `byte_count`, which is at most a chunk's size.
-    pub async fn run_transfer<T>(
+    /// Runs `download` once `shard` has room for `byte_count`, which is at most a chunk's size. A gateway can have
+    /// hundreds of downloads, and the nodes drop the responses past their queue limits. The wait is no part of a timeout.
+    pub async fn run_download<T>(
         &self,
-        id: WindowId,
+        shard: Option<ShardId>,
         byte_count: usize,
-        transfer: impl Future<Output = Result<T>>,
+        download: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let window =
-            self.0.lock().entry(id).or_insert_with(|| Arc::new(Semaphore::new(WINDOW_BYTES))).clone();
+        let create_window = || Arc::new(Semaphore::new(SHARD_WINDOW_BYTES));
+        let window = self.shard_windows.lock().entry(shard).or_insert_with(create_window).clone();
         let _permit = window.acquire_many(byte_count as u32).await;
-        transfer.await.inspect_err(|_| {
-            // Closing starts all waiting transfers, so that an unavailable shard fails them after one more timeout.
-            if let Some(window) = self.0.lock().remove(&id) {
+        download.await.inspect_err(|_| {
+            // Closing starts all waiting downloads, so that an unavailable shard fails them after one more timeout.
+            if let Some(window) = self.shard_windows.lock().remove(&shard) {
                 window.close();
             }
         })
+    }
+}
+
+impl Default for ChunkWindows {
+    fn default() -> Self {
+        Self { shared_chunks: Arc::new(Semaphore::new(SHARED_CHUNK_COUNT)), shard_windows: Mutex::default() }
+    }
+}
+
+impl TransferWindow {
+    pub async fn acquire_permit(self: &Arc<Self>) -> ChunkPermit {
+        while !self.state.lock().try_add_chunk(self.records.environment().get_time(), &self.shared_chunks) {
+            self.change.notified().await;
+        }
+        ChunkPermit(self.clone())
+    }
+}
+
+impl TransferState {
+    fn try_add_chunk(&mut self, now: Timestamp, shared_chunks: &Arc<Semaphore>) -> bool {
+        while self.finish_times.pop_front_if(|time| *time + RATE_INTERVAL_US < now).is_some() {}
+        if self.chunk_count >= MAX_CHUNKS_IN_FLIGHT {
+            let is_fast = self.finish_times.len() > self.chunk_count - MAX_CHUNKS_IN_FLIGHT / 2;
+            let Some(permit) = is_fast.then(|| shared_chunks.clone().try_acquire_owned().ok()).flatten()
+            else {
+                return false;
+            };
+            self.shared_permits.push(permit);
+        }
+        self.chunk_count += 1;
+        true
+    }
+
+    fn remove_chunk(&mut self, now: Timestamp) {
+        self.chunk_count -= 1;
+        self.shared_permits.pop();
+        self.finish_times.push_back(now);
+    }
+}
+
+impl Drop for ChunkPermit {
+    fn drop(&mut self) {
+        self.0.state.lock().remove_chunk(self.0.records.environment().get_time());
+        self.0.change.notify_one();
     }
 }
 
@@ -49,21 +122,36 @@ mod tests {
     use crate::Error;
 
     #[test]
-    fn a_full_window_delays_only_its_own_transfers_until_one_fails() {
+    fn a_full_window_delays_only_its_own_downloads_until_one_fails() {
         let windows = ChunkWindows::default();
         let (sender, receiver) = tokio::sync::oneshot::channel::<Result<()>>();
-        let id = (Direction::Upload, None);
-        let mut stalled = windows.run_transfer(id, WINDOW_BYTES - 1, future::pending::<Result<()>>()).boxed();
-        let mut failing = windows.run_transfer(id, 1, receiver.map(Result::unwrap)).boxed();
-        let mut waiting = windows.run_transfer(id, 2, future::ok(())).boxed();
-        for transfer in [&mut stalled, &mut failing, &mut waiting] {
-            assert!(transfer.now_or_never().is_none());
+        let mut stalled =
+            windows.run_download(None, SHARD_WINDOW_BYTES - 1, future::pending::<Result<()>>()).boxed();
+        let mut failing = windows.run_download(None, 1, receiver.map(Result::unwrap)).boxed();
+        let mut waiting = windows.run_download(None, 2, future::ok(())).boxed();
+        for download in [&mut stalled, &mut failing, &mut waiting] {
+            assert!(download.now_or_never().is_none());
         }
-        assert!(
-            windows.run_transfer((Direction::Download, None), 2, future::ok(())).now_or_never().is_some()
-        );
+        assert!(windows.run_download(Some(ShardId::default()), 2, future::ok(())).now_or_never().is_some());
         sender.send(Err(Error::InvalidArgument("failed".into()))).unwrap();
         assert!(matches!(failing.now_or_never(), Some(Err(_))));
         assert!(matches!(waiting.now_or_never(), Some(Ok(()))));
+    }
+
+    #[test]
+    fn only_fast_transfers_take_shared_chunks_and_together_stay_within_the_limit() {
+        let shared_chunks = Arc::new(Semaphore::new(SHARED_CHUNK_COUNT));
+        let run_transfer = |chunk_interval_us: u64| {
+            let mut state = TransferState::default();
+            for now in (0..500).map(|index| index * chunk_interval_us) {
+                (state.chunk_count > 0).then(|| state.remove_chunk(now));
+                while state.try_add_chunk(now, &shared_chunks) {}
+            }
+            state
+        };
+        let states = [200_000, 25_000, 1000, 1000].map(run_transfer);
+        assert_eq!(states.each_ref().map(|state| state.chunk_count), [16, 49, 47, 16]);
+        drop(states);
+        assert_eq!(shared_chunks.available_permits(), SHARED_CHUNK_COUNT);
     }
 }

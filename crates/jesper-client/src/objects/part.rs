@@ -8,16 +8,17 @@ use jesper_types::{ShardId, encode};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::chunk_windows::Direction;
 use super::cipher::{ENCRYPTION_OVERHEAD, Purpose};
 use super::manifest::{ChunkName, ChunkReference, STRIPE_COUNT};
-use super::{CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, Metadata, ObjectResult, Upload, UploadId};
+use super::{CHUNK_BYTES, Metadata, ObjectResult, Upload, UploadId};
 use crate::Error;
 
 /// The references in one index chunk, which then covers 4 GiB of data chunks.
 const INDEX_CHUNK_REFERENCES: usize = 4096;
 /// A longer manifest moves into index chunks. This one takes 0.9 MB.
 const MAX_MANIFEST_REFERENCES: usize = 16_384;
+/// Later chunks go on while one is slow, up to this many. Saved ones take no memory.
+const MAX_UNCOLLECTED_CHUNKS: usize = 256;
 /// How many stripes are tried for one chunk.
 const MAX_STRIPE_ATTEMPTS: usize = 3;
 
@@ -112,14 +113,17 @@ impl Upload {
     ) -> ObjectResult<StagedPart> {
         let mut part =
             StagedPart { upload: self.clone(), part_id, chunks: Vec::new(), tasks: VecDeque::new() };
-        let mut chunk = first_chunk;
+        let window = self.client.create_transfer_window();
+        let (mut chunk, mut permit) = (first_chunk, window.acquire_permit().await);
         while !chunk.is_empty() {
             let (upload, index, size) = (self.clone(), part.count_chunks(), chunk.len());
             part.tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+                let _permit = permit;
                 let value = upload.cipher.encrypt(Purpose::Chunk, chunk);
                 upload.save_chunk(part_id, index, value, size as u64, false).await
             })));
-            part.wait_for_chunks(MAX_CHUNKS_IN_FLIGHT - 1).await?;
+            permit = window.acquire_permit().await;
+            part.wait_for_chunks(MAX_UNCOLLECTED_CHUNKS).await?;
             chunk = if size == CHUNK_BYTES { read_chunk(&mut reader).await? } else { Bytes::new() };
         }
         Ok(part)
@@ -178,9 +182,8 @@ impl Upload {
         let mut name = names.next().expect("there is a stripe");
         let mut failed_shards = Vec::new();
         loop {
-            let window = (Direction::Upload, find_shard(name));
             let put = Box::pin(records.put(self.chunk_keys.build_chunk_key(name), value.clone()));
-            let error = match self.client.chunk_windows.run_transfer(window, value.len(), put).await {
+            let error = match put.await {
                 Ok(saved) => {
                     let reference = ChunkReference { name, hash: saved.header.value_hash, size, is_index };
                     return Ok(SavedChunk { reference, shard: saved.shard.id });

@@ -11,7 +11,7 @@ use jesper_types::Key;
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::chunk_windows::Direction;
+use super::chunk_windows::SHARED_CHUNK_COUNT;
 use super::cipher::Purpose;
 use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
 use super::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, ObjectError, ObjectInfo, ObjectResult};
@@ -92,28 +92,32 @@ impl Object {
             Ok(cursor) => cursor,
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
-        let tasks = stream::try_unfold((self, cursor), move |(object, mut cursor)| async move {
-            let task = loop {
-                match cursor.take_step() {
-                    None => return Ok(None),
-                    Some(ManifestStep::Index(reference)) => {
-                        let list = object.load_index_chunk(&mut cursor, &reference).await?;
-                        if yields_index_chunks {
-                            break tokio::spawn(std::future::ready(Ok(list)));
+        let window = self.client.create_transfer_window();
+        let tasks =
+            stream::try_unfold((self, cursor, window), move |(object, mut cursor, window)| async move {
+                let permit = window.acquire_permit().await;
+                let task = loop {
+                    match cursor.take_step() {
+                        None => return Ok(None),
+                        Some(ManifestStep::Index(reference)) => {
+                            let list = object.load_index_chunk(&mut cursor, &reference).await?;
+                            if yields_index_chunks {
+                                break tokio::spawn(std::future::ready(Ok(list)));
+                            }
+                        }
+                        Some(ManifestStep::Data(reference, bytes)) => {
+                            let object = object.clone();
+                            break tokio::spawn(async move {
+                                convert(&object, object.fetch_chunk(&reference).await?, reference.size, bytes)
+                            });
                         }
                     }
-                    Some(ManifestStep::Data(reference, bytes)) => {
-                        let object = object.clone();
-                        break tokio::spawn(async move {
-                            convert(&object, object.fetch_chunk(&reference).await?, reference.size, bytes)
-                        });
-                    }
-                }
-            };
-            let task = AbortOnDropHandle::new(task);
-            Ok(Some((async move { task.await.map_err(io::Error::from)? }, (object, cursor))))
-        });
-        tasks.try_buffered(MAX_CHUNKS_IN_FLIGHT).boxed()
+                };
+                let task = AbortOnDropHandle::new(task);
+                let chunk = async move { ObjectResult::Ok((task.await.map_err(io::Error::from)??, permit)) };
+                Ok(Some((chunk, (object, cursor, window))))
+            });
+        tasks.try_buffered(MAX_CHUNKS_IN_FLIGHT + SHARED_CHUNK_COUNT).map_ok(|(chunk, _permit)| chunk).boxed()
     }
 
     pub(super) fn open_manifest(&self, range: Range<u64>) -> ObjectResult<ManifestCursor> {
@@ -140,10 +144,7 @@ impl Object {
         let key = ChunkKeys::new(self.info.key(), upload_id).build_chunk_key(reference.name);
         let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
         let Client { upload_records, chunk_windows, .. } = &self.client;
-        let window = (
-            Direction::Download,
-            upload_records.find_known_shard(self.info.owner, &key).map(|shard| shard.id),
-        );
+        let shard = upload_records.find_known_shard(self.info.owner, &key).map(|shard| shard.id);
         let get = Box::pin(async {
             let _download = upload_records.expect_download(reference.size.min(CHUNK_BYTES as u64));
             upload_records.get(self.info.owner, &key, options).await
@@ -152,7 +153,7 @@ impl Object {
         let page = if reference.is_index {
             get.await
         } else {
-            chunk_windows.run_transfer(window, reference.size as usize, get).await
+            chunk_windows.run_download(shard, reference.size as usize, get).await
         };
         let latest = page?.into_inner().records.pop();
         match latest

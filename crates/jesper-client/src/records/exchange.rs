@@ -142,11 +142,6 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         is_cancelled
     }
 
-    pub fn abandon_calls(&mut self) {
-        self.calls.clear();
-        self.replies.clear();
-    }
-
     /// Waits for a reply, for `wake_at` or for the deadline. It can return `Event::Wake` early.
     pub async fn wait_for_event(&mut self, wake_at: Timestamp) -> Event<P> {
         if self.now >= self.deadline {

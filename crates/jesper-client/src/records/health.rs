@@ -44,8 +44,7 @@ pub(super) struct NodeHealth {
     pub service_liveness: Liveness,
     /// Until this time, the node counts as overloaded, because it refused a write for that reason.
     pub overloaded_until: AtomicU64,
-    pub large_value_window: super::write_window::WriteWindow,
-    pub save_progress: super::submit::SaveProgress,
+    pub upload_credit: Arc<super::submit::UploadCredit>,
 }
 
 #[derive(Default)]

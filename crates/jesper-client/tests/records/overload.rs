@@ -209,8 +209,8 @@ fn a_read_waits_out_an_outage_that_another_one_has_found() {
 }
 
 #[test]
-fn large_values_share_their_writers_window_unless_their_shard_has_no_quorum() {
-    for (value_size, expected_count) in [(100, 50), (100_000, 32)] {
+fn large_values_share_their_writers_credit_unless_their_shard_has_no_quorum() {
+    for (value_size, expected_count) in [(100, 30), (100_000, 20)] {
         let mut pool = FakePool::new();
         pool.split("m");
         let client = create_client(&pool);
@@ -230,7 +230,7 @@ fn large_values_share_their_writers_window_unless_their_shard_has_no_quorum() {
             let requests = std::iter::from_fn(|| client.environment().poll_request());
             Vec::from_iter(requests.filter(|sent| matches!(sent.2, Request::Write(_))).map(|sent| sent.0))
         };
-        let mut writes = ["z"; 50].map(|name| PendingOperation::new(put_value(name)));
+        let mut writes = ["z"; 30].map(|name| PendingOperation::new(put_value(name)));
         let tokens = take_write_tokens(&mut writes);
         assert_eq!(tokens.len(), expected_count);
 

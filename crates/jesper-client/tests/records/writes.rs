@@ -200,7 +200,9 @@ fn value_is_not_sent_again_while_its_writer_answers_probes() {
     let (client, mut attempt_count) =
         (create_client(&pool).with_timeout(std::time::Duration::from_secs(7)), 0);
     let result = run_operation(&client, client.put(create_key("a"), vec![0; 1 << 20]), |_, request| {
-        let Request::Write(_) = request else { return pool.respond(request).into() };
+        if !matches!(request, Request::Write(write) if write.condition != Condition::NEVER) {
+            return pool.respond(request).into();
+        }
         attempt_count += 1;
         Reaction::Ignore
     });
@@ -347,30 +349,49 @@ fn reports_of_an_unreachable_writer_reach_the_node_that_can_take_over() {
 }
 
 #[test]
-fn a_report_is_repeated_only_for_a_writer_that_has_not_replied_since() {
-    for (answers_probes, expected_report_count) in [(false, 2), (true, 1)] {
-        let mut pool = FakePool::with_lab_size(0, 2);
-        let writer = pool.keys.membership.list_writers(&pool.shards[0].descriptor)[0];
-        let client = create_client(&pool).with_timeout(std::time::Duration::from_secs(3));
-        let (mut is_disconnected, mut is_redirected, mut report_count) = (false, false, 0);
-        // After one disconnection and one redirect, no upload ends before the timeout.
-        let react = |node, request: &Request| match request {
-            Request::Write(_) if node == writer && !std::mem::replace(&mut is_disconnected, true) => {
-                Reaction::Disconnect { is_unsent: true }
-            }
-            Request::Write(_) if node != writer && !std::mem::replace(&mut is_redirected, true) => {
-                Response::Refused(Refusal::NotWriter { hint: Some(writer) }).into()
-            }
-            Request::Write(_) => Reaction::Ignore,
-            Request::ReportUnreachableWriter { .. } => {
-                report_count += 1;
-                Response::Done.into()
-            }
-            _ if node == writer && !answers_probes => Reaction::Ignore,
-            _ => pool.respond(request).into(),
-        };
-        let result = run_operation(&client, client.put(create_key("a"), vec![0; 64 << 10]), react);
-        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{:?}", result.err());
-        assert_eq!(report_count, expected_report_count, "answers_probes {answers_probes}");
-    }
+fn large_value_goes_to_no_node_that_redirects_and_its_reports_continue() {
+    let mut pool = FakePool::with_lab_size(0, 2);
+    let writer = pool.keys.membership.list_writers(&pool.shards[0].descriptor)[0];
+    let client = create_client(&pool).with_timeout(std::time::Duration::from_secs(3));
+    let mut report_times = Vec::new();
+    let react = |node, request: &Request| match request {
+        _ if node == writer => Reaction::Disconnect { is_unsent: true },
+        Request::Write(write) => {
+            assert_eq!(write.condition, Condition::NEVER, "expected a preflight");
+            Response::Refused(Refusal::NotWriter { hint: Some(writer) }).into()
+        }
+        Request::ReportUnreachableWriter { .. } => {
+            report_times.push(client.environment().get_time());
+            Response::Done.into()
+        }
+        _ => pool.respond(request).into(),
+    };
+    let result = run_operation(&client, client.put(create_key("a"), vec![0; 64 << 10]), react);
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{:?}", result.err());
+    // A node takes over after reports for 2 s.
+    assert!(report_times.last() >= Some(&(report_times[0] + 2_000_000)), "{report_times:?}");
+}
+
+#[test]
+fn large_value_times_out_only_after_its_writer_reports_no_further_progress() {
+    const PROGRESS_DURATION_US: u64 = 60_000_000;
+    let mut pool = FakePool::new();
+    let (client, mut attempt_count) =
+        (create_client(&pool).with_timeout(std::time::Duration::from_secs(3)), 0);
+    let started_at = client.environment().get_time();
+    let get_elapsed_us = || client.environment().get_time() - started_at;
+    let react = |_, request: &Request| match request {
+        Request::Write(_) => {
+            attempt_count += 1;
+            Reaction::Ignore
+        }
+        Request::UploadStatus { .. } => {
+            let progress_count = get_elapsed_us().min(PROGRESS_DURATION_US) / 2_000_000;
+            Response::UploadStatus(UploadStatus { credit_bytes: 0, progress_count }).into()
+        }
+        _ => pool.respond(request).into(),
+    };
+    let result = run_operation(&client, client.put(create_key("a"), vec![0; 64 << 10]), react);
+    assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{:?}", result.err());
+    assert_eq!((attempt_count, (get_elapsed_us() - PROGRESS_DURATION_US) / 1_000_000), (1, 3));
 }

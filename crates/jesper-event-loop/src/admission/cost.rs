@@ -1,8 +1,9 @@
 //! Estimates what input costs the core's thread. Only the ratios matter for fairness; the scale sets the length of
 //! a busy iteration.
 
+use jesper_net::MAX_FRAME_BYTES;
 use jesper_protocol::message::FetchReply;
-use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_protocol::{DistributionMessage, PeerMessage, ShardMessage};
 use jesper_types::RECEIPTS_NAMESPACE;
 use jesper_types::wire::{Request, Response};
 
@@ -11,6 +12,7 @@ use crate::Input;
 
 const FRAME_US: u64 = 4;
 const BYTES_PER_US: u64 = 400;
+const RELAYED_BYTES_PER_US: u64 = 1600;
 /// A signature check and the update of a whole tree path.
 const COMMIT_US: u64 = 30;
 const MUTATION_US: u64 = 8;
@@ -28,7 +30,7 @@ const CONTROL_REQUEST_US: u64 = 100;
 pub fn estimate_input_cost<R>(input: &Input<R>) -> Option<Cost> {
     let (lab, byte_count, (class, work_us, is_commit)) = match input {
         Input::Message { from, message, byte_count } => {
-            (from.lab, *byte_count as u64, classify_message(message))
+            (from.lab, *byte_count as u64 + count_referenced_bytes(message), classify_message(message))
         }
         Input::Request { principal, request, byte_count, .. } => {
             (principal.lab(), *byte_count as u64, (Class::Request, estimate_request_cost(request), false))
@@ -56,15 +58,31 @@ fn estimate_request_cost(request: &Request) -> u64 {
         Request::Freshness { .. }
         | Request::SavedFreshness { .. }
         | Request::PageFreshness { .. }
+        | Request::UploadStatus { .. }
         | Request::Service { .. } => 0,
         _ => CONTROL_REQUEST_US,
     }
 }
 
+/// Returns the size of the values that reached this node ahead of the commit in `message`.
+fn count_referenced_bytes(message: &PeerMessage) -> u64 {
+    let PeerMessage::Distribution(DistributionMessage::Append { references, .. }) = message else { return 0 };
+    references
+        .iter()
+        .map(|reference| u64::from(reference.byte_count))
+        .sum::<u64>()
+        .min(MAX_FRAME_BYTES as u64)
+}
+
 /// Returns the class, the microseconds of work, and whether the message is a commit.
 fn classify_message(message: &PeerMessage) -> (Class, u64, bool) {
     match message {
-        PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => {
+        PeerMessage::Distribution(DistributionMessage::Piece { bytes, relay_mask, .. }) => {
+            let relayed_bytes = u64::from(relay_mask.count_ones()) * bytes.len() as u64;
+            (Class::Replication, relayed_bytes / RELAYED_BYTES_PER_US, false)
+        }
+        PeerMessage::Shard(_, ShardMessage::Append { commit, .. })
+        | PeerMessage::Distribution(DistributionMessage::Append { commit, .. }) => {
             let mutations = commit.body.mutations();
             let receipts =
                 mutations.iter().filter(|mutation| mutation.key.is_in_namespace(RECEIPTS_NAMESPACE));

@@ -60,6 +60,7 @@ impl Core {
             PeerMessage::RepairScan(message) => {
                 self.damaged_store.handle_message(context, &self.gossip, from, message)
             }
+            PeerMessage::Distribution(_) => unreachable!("handle_message does not queue these"),
             PeerMessage::Leaving => context.peers.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(request) => {
                 for answer in request.build_answers(&context.shard_registry) {

@@ -5,6 +5,7 @@ mod change_waiters;
 mod deferred_input;
 mod head_exchange;
 mod invitations;
+mod large_values;
 mod lifecycle;
 mod membership_locks;
 mod messages;
@@ -51,6 +52,7 @@ pub struct Core {
     balancer: Balancer,
     rollback: RollbackDetector,
     lifecycle: Lifecycle,
+    large_values: large_values::LargeValues,
     change_waiters: change_waiters::ChangeWaiters,
     head_exchange: head_exchange::HeadExchange,
     shards: BTreeMap<ShardId, LocalShard>,
@@ -100,6 +102,7 @@ impl Core {
             damaged_store: DamagedStore::default(),
             balancer: Balancer::default(),
             lifecycle: Lifecycle::default(),
+            large_values: large_values::LargeValues::new(node, clocks.wall),
             change_waiters: Default::default(),
             head_exchange: Default::default(),
             shards: BTreeMap::new(),
@@ -121,7 +124,11 @@ impl Core {
     /// Queues a message from an authenticated node for the next flush.
     pub fn handle_message(&mut self, now: Timestamp, from: NodeId, message: PeerMessage) {
         self.context.peers.liveness.record_contact(from, now);
-        self.inbox.push((from, message));
+        let message = match message {
+            PeerMessage::Distribution(message) => self.handle_distribution_message(now, from, message),
+            message => Some(message),
+        };
+        self.inbox.extend(message.map(|message| (from, message)));
     }
 
     pub fn handle_link_down(&mut self, now: Timestamp, node: NodeId) {
@@ -143,6 +150,7 @@ impl Core {
         if self.context.commit_clock.get_tick_time(now) == now {
             self.dirty.extend(std::mem::take(&mut self.tick_waiters));
         }
+        self.advance_large_values();
         self.for_each_dirty(|local, context| local.advance_protocols(context));
         self.sign_statements();
         // The writer's own receipts may have completed certificates.
@@ -169,7 +177,7 @@ impl Core {
         {
             return Some(Output::Send(*to, announcement));
         }
-        self.context.outbox.outputs.pop_front()
+        self.context.outbox.outputs.pop_front().map(|output| self.filter_output(output))
     }
 
     /// Returns the time at which [`Self::flush`] must run even without input.
@@ -180,6 +188,7 @@ impl Core {
         .then_some(self.context.now + CONTINUATION_DELAY)
         .into_iter()
         .chain(self.shard_deadline)
+        .chain(self.large_values.get_deadline(self.context.now))
         .chain(self.get_forwarding_deadline())
         .fold(self.timers.get_deadline(), u64::min)
     }
@@ -265,7 +274,11 @@ impl Core {
 
     /// Returns whether every accepted write has been answered, and no new one is accepted.
     pub fn is_shutdown_complete(&self) -> bool {
-        !self.shards.values().any(|local| local.has_pending_writes() || local.is_handing_over(&self.context))
+        !self.large_values.held_writes.has_writes()
+            && !self
+                .shards
+                .values()
+                .any(|local| local.has_pending_writes() || local.is_handing_over(&self.context))
     }
 
     pub fn get_status(&self) -> NodeStatus {

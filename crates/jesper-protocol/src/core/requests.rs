@@ -58,6 +58,7 @@ impl Core {
                 if let Err(error) = membership.authorize_write(principal, &write.key, &write.operation) {
                     return Err(self.refuse_unauthorized_write(principal, &write, error));
                 }
+                let Some(write) = self.hold_large_write(token, principal, write)? else { return Ok(None) };
                 let (local, context, gossip) =
                     self.find_owned_shard(principal, &write.shard, Some(&write.key))?;
                 local.handle_write(context, gossip, token, principal.key(), write)?;
@@ -199,6 +200,9 @@ impl Core {
                 let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
                 local.handle_unreachable_writer(context, suspect);
                 Some(Response::Done)
+            }
+            Request::UploadStatus { uploader_id } => {
+                Some(Response::UploadStatus(self.poll_upload_status(principal, uploader_id)?))
             }
             Request::Status => Some(Response::Status(Box::new(self.get_status()))),
             Request::Service { name, .. } => {

@@ -16,6 +16,10 @@ use crate::{
 const MAX_PIPELINE_LENGTH: usize = 16;
 /// A replica that fills must complete all commits in flight from its reserve of 8 MiB, or they block reads and purges.
 const MAX_PIPELINE_BYTES: usize = (8 << 20) - (512 << 10);
+/// These limits apply instead for this time after the replicas have reported ample space.
+const WIDE_PIPELINE_LENGTH: usize = 64;
+const WIDE_PIPELINE_BYTES: usize = 32 << 20;
+const WIDE_PIPELINE_DURATION: u64 = SECOND;
 /// The largest commit of values up to the 1 MiB of a chunk.
 const MAX_CHUNK_COMMIT_BYTES: usize = 3 << 20;
 const RETRANSMIT_INTERVAL: u64 = 400 * MILLISECOND;
@@ -33,6 +37,7 @@ pub(super) struct CommitPipeline {
     awaited_sequences: [Option<u64>; REPLICA_COUNT],
     retransmitted_at: Timestamp,
     certified_at: Timestamp,
+    wide_until: Timestamp,
 }
 
 pub(super) struct PendingCommit {
@@ -61,6 +66,7 @@ impl CommitPipeline {
             awaited_sequences: [None; REPLICA_COUNT],
             retransmitted_at: now,
             certified_at: now,
+            wide_until: 0,
         }
     }
 
@@ -69,11 +75,18 @@ impl CommitPipeline {
     }
 
     /// Returns whether a further commit fits, if it is no larger than a commit of chunks or the largest one in flight.
-    pub fn has_capacity(&self) -> bool {
+    pub fn has_capacity(&self, now: Timestamp) -> bool {
+        let (max_length, max_bytes) = match now < self.wide_until {
+            true => (WIDE_PIPELINE_LENGTH, WIDE_PIPELINE_BYTES),
+            false => (MAX_PIPELINE_LENGTH, MAX_PIPELINE_BYTES),
+        };
         let byte_counts = self.commits.iter().map(|pending| pending.byte_count);
         let next_commit_bytes = byte_counts.clone().fold(MAX_CHUNK_COMMIT_BYTES, usize::max);
-        self.commits.len() < MAX_PIPELINE_LENGTH
-            && byte_counts.sum::<usize>() + next_commit_bytes <= MAX_PIPELINE_BYTES
+        self.commits.len() < max_length && byte_counts.sum::<usize>() + next_commit_bytes <= max_bytes
+    }
+
+    pub fn record_ample_space(&mut self, now: Timestamp) {
+        self.wide_until = now + WIDE_PIPELINE_DURATION;
     }
 
     pub fn has_unanswered_writes(&self) -> bool {

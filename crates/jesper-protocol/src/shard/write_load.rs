@@ -7,6 +7,8 @@ use super::LocalShard;
 use crate::{SECOND, context::Context};
 
 const WINDOW_DURATION: u64 = 3 * SECOND;
+/// Half of what one shard's pipeline carries at a round trip of 80 ms. Unlike the update rate, it divides no group.
+const SPLIT_BYTES_PER_SECOND: u64 = 128 << 20;
 const MAX_SAMPLE_COUNT: usize = 128;
 /// A split is useful if each half gets at least one in this many updates.
 const MAX_IMBALANCE: usize = 4;
@@ -20,7 +22,7 @@ const REPLICA_SILENCE_TIMEOUT: u64 = 20 * SECOND;
 pub(super) struct WriteLoad {
     /// Updates per second in the last window.
     update_rate: u64,
-    /// Set if the last window exceeded `split_updates_per_second` and a split would spread its updates.
+    /// Set if the last window exceeded `split_updates_per_second` or [`SPLIT_BYTES_PER_SECOND`], and a split would spread its updates.
     pub split_key: Option<Vec<u8>>,
     written_at: Option<Timestamp>,
     window: Window,
@@ -30,6 +32,7 @@ pub(super) struct WriteLoad {
 struct Window {
     started_at: Timestamp,
     update_count: u64,
+    byte_count: u64,
     /// A uniform sample of the written keys, oldest first.
     keys: Vec<Vec<u8>>,
     /// A key is sampled with probability `2^-thinning_count`.
@@ -37,13 +40,14 @@ struct Window {
 }
 
 impl WriteLoad {
-    pub fn record_write(&mut self, context: &mut Context, key: &[u8]) {
+    pub fn record_write(&mut self, context: &mut Context, key: &[u8], byte_count: usize) {
         self.written_at = Some(context.now);
         let window = &mut self.window;
         if window.update_count == 0 {
             window.started_at = context.now;
         }
         window.update_count += 1;
+        window.byte_count += byte_count as u64;
         if window.thinning_count == 0 || context.rng.random::<u32>().trailing_zeros() >= window.thinning_count
         {
             window.keys.push(key.to_vec());
@@ -74,7 +78,8 @@ impl LocalShard {
         let window =
             std::mem::replace(&mut load.window, Window { started_at: context.now, ..Window::default() });
         load.update_rate = window.update_count * SECOND / context.now.abs_diff(started_at);
-        let is_hot = load.update_rate > context.membership.limits().split_updates_per_second;
+        let is_hot = load.update_rate > context.membership.limits().split_updates_per_second
+            || window.byte_count * SECOND / context.now.abs_diff(started_at) > SPLIT_BYTES_PER_SECOND;
         load.split_key = is_hot.then(|| find_balancing_key(&window.keys)).flatten().cloned();
         for replica in self.descriptor().replicas.iter().filter(|_| self.role.is_writer()) {
             let contact = context.peers.liveness.get_last_contact(&replica.node);

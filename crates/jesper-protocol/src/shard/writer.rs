@@ -95,6 +95,11 @@ impl LocalShard {
         self.role.as_writer().map(|writer| writer.term)
     }
 
+    /// Records that four replicas are far from full, so that the commits in flight need not fit in their reserves.
+    pub fn record_ample_space(&mut self, now: Timestamp) {
+        self.role.as_writer_mut().into_iter().for_each(|writer| writer.pipeline.record_ample_space(now));
+    }
+
     pub fn has_pending_writes(&self) -> bool {
         !self.queue.is_empty()
             || self.role.as_writer().is_some_and(|writer| {
@@ -338,7 +343,9 @@ impl LocalShard {
 
     fn can_commit(&self, context: &Context) -> bool {
         self.role.as_writer().is_some_and(|writer| {
-            writer.pipeline.has_capacity() && writer.deferred_prepare.is_none() && !self.is_sealed(context)
+            writer.pipeline.has_capacity(context.now)
+                && writer.deferred_prepare.is_none()
+                && !self.is_sealed(context)
         })
     }
 

@@ -6,14 +6,17 @@ use std::{
 };
 
 use jesper_protocol::{PeerMessage, ShardMessage, message::FetchReply};
-use jesper_types::{NodeState, Operation, wire::Response};
+use jesper_types::{
+    NodeState, Operation,
+    wire::{Request, Response, WriteRequest},
+};
 
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
     liar::carries_commits,
-    network::{Endpoint, Payload},
+    network::{Endpoint, Packet, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::{Event, Simulation},
     workload::create_key,
@@ -171,13 +174,15 @@ fn require_put_on_slow_link(simulation: &mut Simulation, delay: u64) -> CheckRes
     simulation.finish_run().map(|()| tail_count)
 }
 
-/// The writer's link carries one copy of a commit per second, so the last write stays queued for over 30 s.
+/// The writer's link loses all pieces, and carries one copy of a commit per second, so the last write stays queued for
+/// over 30 s. The requests bypass the client, which would time out without sending most of them.
 pub fn queue_writes_behind_slow_uplink(
     simulation: &mut Simulation,
     Roles { writers, .. }: Roles,
 ) -> CheckResult {
     const WRITE_COUNT: usize = 24;
     let (commits, saved_count) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(0)));
+    let muted_client = simulation.add_client(0);
     let (captured, counter, writer) = (commits.clone(), saved_count.clone(), Endpoint::Node(writers[0]));
     simulation.network.diversion = Some(Box::new(move |packet| match &packet.payload {
         Payload::Peer(message) if packet.source == writer && message.is_bulk() => {
@@ -189,12 +194,19 @@ pub fn queue_writes_behind_slow_uplink(
             counter.set(counter.get() + 1);
             false
         }
-        _ => false,
+        _ => packet.source == Endpoint::Client(muted_client),
     }));
+    let (shard, source) =
+        (simulation.list_targets()[0].last_head.shard, Endpoint::Client(simulation.add_client(0)));
     for index in 0..WRITE_COUNT {
         let operation = Operation::Put { value: vec![index as u8; 1 << 20].into(), metadata: Vec::new() };
-        let action = Action::Write(Write { operation, ..simulation.create_put(create_key(index)) });
-        simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+        let write = Write { operation, is_retry: true, ..simulation.create_put(create_key(index)) };
+        // The history must know the write, but this client's own requests go nowhere.
+        simulation.start_call(muted_client, simulation.pool.labs[0].id, Action::Write(write.clone()))?;
+        let Write { key, operation, condition, request_id, .. } = write;
+        let request = WriteRequest { shard, key, operation, request_id, condition, searched_counter: None };
+        let payload = Payload::Request(index as u64, Request::Write(request));
+        simulation.send_packet(Packet { source, destination: writer, payload });
     }
     let mut idle_at = 0;
     simulation.wait_until(10 * MILLISECOND, 180 * SECOND, |simulation| {

@@ -10,7 +10,7 @@ use jesper_types::{
     wire::{MAX_PROBED_WRITERS, Refusal, Request},
 };
 
-use super::{Purpose, Submission, admission::LARGE_VALUE_BYTES};
+use super::{Purpose, Submission};
 use crate::{
     NodeOutcome,
     records::{Environment, liveness::PROBE_TIMEOUT_US},
@@ -24,8 +24,6 @@ const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 const TIMEOUT_SCALE_KIB: u64 = 1024;
 /// A node takes over after 2 s of reports. One that still redirects after reports for this time cannot take over.
 const MAX_REPORT_DURATION_US: u64 = 2_250_000;
-/// The pause between the attempts of a large write on a node that redirects it to an unreachable writer.
-const REPORT_INTERVAL_US: u64 = MAX_REPORT_DURATION_US / 3;
 
 /// One write's reports to `node` that the writer is unreachable.
 pub(super) struct ReportSeries {
@@ -33,8 +31,6 @@ pub(super) struct ReportSeries {
     started_at: Timestamp,
     reported_at: Timestamp,
     is_declined: bool,
-    /// The writer to report once more if no further redirect arrives: see [`Submission::repeat_due_reports`].
-    pending_suspect: Option<NodeId>,
 }
 
 impl<E: Environment> Submission<'_, E> {
@@ -47,7 +43,7 @@ impl<E: Environment> Submission<'_, E> {
         if self.get_send_time(node, Purpose::Probe).is_none_or(|time| time < probe_at) {
             self.send_probe(node);
             // The shared timeout does not grow with the value.
-            if !self.is_large_transfer()
+            if !self.has_large_value()
                 && self.exchange.client.view().get_health(node).write_liveness.try_start_probe(now)
             {
                 self.probe_successors(node);
@@ -65,7 +61,7 @@ impl<E: Environment> Submission<'_, E> {
         let timeouts = [
             Some(sent_at + self.scale_timeout(MAX_ATTEMPT_TIME_US)),
             probed_at.map(|time| time + self.scale_timeout(PROBE_TIMEOUT_US)),
-            silent_at.filter(|&time| time > sent_at && !self.is_large_transfer()),
+            silent_at.filter(|&time| time > sent_at && !self.has_large_value()),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -105,52 +101,21 @@ impl<E: Environment> Submission<'_, E> {
             self.report_series.retain(|series| series.node != node);
             return;
         }
-        self.send_report(node, writer);
+        let request = Request::ReportUnreachableWriter { shard: self.request.shard, suspect: writer };
+        self.exchange.send_request(node, request, Purpose::Probe);
         let now = self.exchange.now;
-        let pending_suspect = (self.get_value_size() >= LARGE_VALUE_BYTES).then_some(writer);
-        // A writer that answers again must cancel the repetition.
-        if pending_suspect.is_some() && self.get_send_time(writer, Purpose::Probe).is_none() {
-            self.send_probe(writer);
-        }
         if let Some(series) = self.report_series.iter_mut().find(|series| series.node == node) {
             // The redirect reflects only the earlier reports.
             series.is_declined = series.reported_at >= series.started_at + MAX_REPORT_DURATION_US;
             series.reported_at = now;
-            series.pending_suspect = pending_suspect.filter(|_| !series.is_declined);
         } else {
             self.report_series.push(ReportSeries {
                 node,
                 started_at: now,
                 reported_at: now,
                 is_declined: false,
-                pending_suspect,
             });
         }
-    }
-
-    /// Repeats each report once, unless its writer has replied since. The next redirect of a large value needs another
-    /// upload, which can outlast the node's series of reports. Returns when the next repetition is due.
-    pub(super) fn repeat_due_reports(&mut self) -> Timestamp {
-        let mut next_due_at = Timestamp::MAX;
-        for index in 0..self.report_series.len() {
-            let series = &mut self.report_series[index];
-            let (node, reported_at) = (series.node, series.reported_at);
-            let due_at = reported_at + MAX_REPORT_DURATION_US;
-            if due_at > self.exchange.now {
-                next_due_at = next_due_at.min(series.pending_suspect.map_or(Timestamp::MAX, |_| due_at));
-            } else if let Some(writer) = series.pending_suspect.take()
-                && self.exchange.client.view().get_health(writer).write_liveness.get_reply_time()
-                    < reported_at
-            {
-                self.send_report(node, writer);
-            }
-        }
-        next_due_at
-    }
-
-    fn send_report(&mut self, node: NodeId, suspect: NodeId) {
-        let request = Request::ReportUnreachableWriter { shard: self.request.shard, suspect };
-        self.exchange.send_request(node, request, Purpose::Probe);
     }
 
     fn send_probe(&mut self, node: NodeId) {
@@ -160,27 +125,6 @@ impl<E: Environment> Submission<'_, E> {
             Request::Freshness { shard: self.request.shard, range },
             Purpose::Probe,
         );
-    }
-
-    /// Selects `node` again, or the next node once `node` has declined, if a large value still has an open attempt on the
-    /// unreachable `writer`. A second attempt there would delay each report by a timeout that grows with the value.
-    /// Returns false, and changes nothing, otherwise or if no node may take over.
-    pub(super) fn try_skip_unreachable_writer(&mut self, node: NodeId, writer: NodeId) -> bool {
-        if !self.is_large_transfer()
-            || self.target != Some(node)
-            || !self.is_unreachable(writer)
-            || self.get_send_time(writer, Purpose::Attempt).is_none()
-        {
-            return false;
-        }
-        if !self.has_declined_takeover(node) {
-            self.resend_at = self.exchange.now + REPORT_INTERVAL_US;
-            return true;
-        }
-        let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
-        let next = writers.into_iter().find(|&other| self.may_take_over(other));
-        self.target = next.or(self.target);
-        next.is_some()
     }
 
     /// A large transfer never marks a node silent, so its own probe counts too. A probe uses another connection than
@@ -237,8 +181,11 @@ impl<E: Environment> Submission<'_, E> {
         Some(health.overloaded_until.load(Relaxed).max(active_at + SILENCE_TIMEOUT_US))
     }
 
+    /// A preflight counts as an attempt.
     fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
-        let call = self.exchange.calls.iter().rfind(|call| (call.node, call.purpose) == (node, purpose));
+        let is_probe = purpose == Purpose::Probe;
+        let mut calls = self.exchange.calls.iter();
+        let call = calls.rfind(|call| call.node == node && (call.purpose == Purpose::Probe) == is_probe);
         call.map(|call| call.sent_at)
     }
 }

@@ -5,19 +5,19 @@
 mod admission;
 mod failover;
 mod large_values;
-mod queue_time;
+mod upload_credit;
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use jesper_types::{
     NodeId, Operation, RecordCounter, Timestamp,
-    wire::{Refusal, Request, Response, WriteRequest},
+    wire::{Refusal, Response, WriteRequest},
 };
 
-pub(super) use self::queue_time::SaveProgress;
+pub(super) use self::upload_credit::UploadCredit;
 use self::{
     failover::{ReportSeries, SILENCE_TIMEOUT_US},
-    queue_time::QueueTimer,
+    large_values::Upload,
 };
 use super::{
     Environment, RecordClient, SaveProof, SavedWrite,
@@ -66,9 +66,7 @@ pub(super) struct Submission<'a, E: Environment> {
     resend_at: Timestamp,
     redirect_count: u32,
     report_series: Vec<ReportSeries>,
-    /// The attempts only locate the writer: see [`Self::build_attempt`].
-    is_preflight: bool,
-    queue_timer: QueueTimer,
+    upload: Upload,
     outage: Option<OutageGuard>,
     /// Released before a response is verified, because that can need a read with a permit of its own.
     pool_permit: Option<Permit<'a>>,
@@ -77,6 +75,8 @@ pub(super) struct Submission<'a, E: Environment> {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Attempt,
+    /// An attempt without its large value, which only locates the writer.
+    Preflight,
     Probe,
 }
 
@@ -125,41 +125,41 @@ impl<'a, E: Environment> Submission<'a, E> {
             resend_at: 0,
             redirect_count: 0,
             report_series: Vec::new(),
-            is_preflight: false,
-            queue_timer: QueueTimer::default(),
+            upload: Upload::default(),
             outage: None,
             pool_permit: None,
         }
     }
 
-    async fn run_attempts(&mut self, mut writer_permit: Option<Permit<'_>>) -> Result<Option<SavedWrite>> {
+    async fn run_attempts(&mut self) -> Result<Option<SavedWrite>> {
         loop {
-            // A shard without a quorum must not block its writer's other shards.
-            writer_permit.take_if(|_| self.outage.is_some());
             let wake_at = if self.exchange.is_sealed() {
                 self.exchange.now
             } else {
-                self.repeat_due_reports().min(self.send_attempt())
+                self.send_attempt().min(self.track_upload())
             };
-            let waiting_since = self.exchange.now;
-            let event = self.exchange.wait_for_event(self.limit_wake_time(wake_at)).await;
+            let event = self.exchange.wait_for_event(wake_at).await;
             if let Event::Reply(call, Ok(_) | Err(NodeOutcome::Refused(_))) = &event {
                 let health = self.exchange.client.view().get_health(call.node);
                 health.write_liveness.record_reply(self.exchange.now);
             }
             let (node, result) = match event {
-                Event::Reply(call, result) if call.purpose == Purpose::Attempt => (call.node, result),
+                Event::Reply(call, Ok(Response::Conflict { .. })) if call.purpose == Purpose::Preflight => {
+                    self.confirm_writer(call.node);
+                    continue;
+                }
+                Event::Reply(call, result) if call.purpose != Purpose::Probe => (call.node, result),
+                Event::Reply(call, Ok(Response::UploadStatus(status))) => {
+                    self.record_upload_status(call.node, status);
+                    continue;
+                }
                 Event::Reply(call, result) => {
                     if matches!(result, Err(NodeOutcome::Unreachable(_))) && self.target == Some(call.node) {
                         self.select_next_target();
                     }
                     continue;
                 }
-                Event::Wake => {
-                    self.exclude_queue_time();
-                    self.follow_published_redirect(waiting_since);
-                    continue;
-                }
+                Event::Wake => continue,
                 Event::Deadline => {
                     if self.outage.is_some() && self.attempts.failures.len() > 1 {
                         *self.exchange.route.untested_writer.lock() = self.target;
@@ -172,17 +172,12 @@ impl<'a, E: Environment> Submission<'a, E> {
                 }
             };
             let result = match result {
-                Ok(_) if self.is_preflight => {
-                    (self.is_preflight, self.target) = (false, Some(node));
-                    self.exchange.abandon_calls();
-                    continue;
-                }
                 Ok(response) => self.handle_response(node, response).await?,
                 Err(answer) => Err(answer),
             };
             match result.and_then(require_receipts) {
                 Ok(saved) => {
-                    self.record_save_progress(node);
+                    self.record_saved_value(node);
                     return Ok(Some(saved));
                 }
                 Err(answer) => self.handle_failure(node, answer)?,
@@ -195,6 +190,9 @@ impl<'a, E: Environment> Submission<'a, E> {
         let now = self.exchange.now;
         // A retired node can still run, and be the last writer or the target of a redirect.
         self.target.take_if(|node| self.exchange.membership.is_retired(node));
+        if let Some(node) = self.target.filter(|&node| self.upload.confirmed_writer == Some(node)) {
+            self.send_write(node);
+        }
         if self.target.is_none_or(|node| self.get_failover_time(node).is_some_and(|time| time <= now)) {
             self.exchange.start_discovery();
             self.select_next_target();
@@ -209,7 +207,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         if retry_at > now {
             return retry_at;
         }
-        self.exchange.send_request(node, Request::Write(self.build_attempt()), Purpose::Attempt);
+        self.send_write(node);
         now + SILENCE_TIMEOUT_US
     }
 
@@ -283,12 +281,9 @@ impl<'a, E: Environment> Submission<'a, E> {
             _ => None,
         };
         hint.inspect(|writer| self.report_unreachable_writer(node, *writer));
-        if hint.is_some_and(|writer| self.try_skip_unreachable_writer(node, writer)) {
-            return Ok(());
-        }
         if hint.is_some() && self.target == Some(node) && self.redirect_count < MAX_IMMEDIATE_REDIRECTS {
             (self.target, self.redirect_count) = (hint, self.redirect_count + 1);
-            self.publish_redirect(hint);
+            self.publish_writer(hint);
             return Ok(());
         }
         let retry_at = self.exchange.compute_retry_time(count, &answer);
@@ -321,7 +316,9 @@ impl<'a, E: Environment> Submission<'a, E> {
                 self.is_refused_for_overload = true;
                 let health = self.exchange.client.view().get_health(node);
                 health.overloaded_until.store(self.exchange.now + OVERLOAD_DURATION_US, Relaxed);
-                self.exchange.route.write_window.lower_limit(0);
+                if !self.has_large_value() {
+                    self.exchange.route.write_window.lower_limit(0);
+                }
                 if retry_at.max(self.resend_at) >= self.exchange.deadline {
                     return Err(self.create_error());
                 }
