@@ -18,7 +18,7 @@ use crate::check::{CheckOptions, check_history};
 use crate::executor::PoolExecutor;
 use crate::outage::Outage;
 use crate::pool::{Pool, PoolOptions};
-use crate::presplit::split_key_spaces;
+use crate::presplit::{divide_groups, split_key_spaces};
 use crate::report::{Report, TaskCounts};
 use crate::run::{read_back_ranges, run_until_answered};
 use crate::scheduler::{get_time_us, run_open_loop};
@@ -72,6 +72,9 @@ struct Phase {
     /// For `split` and `preload`: the number of shards in total
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
     shards: u64,
+    /// For `split`: the least number of replica groups in total
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    groups: Option<u64>,
     /// For `preload`: the open puts of each part
     #[arg(long, default_value = "1024")]
     concurrency: std::num::NonZeroU16,
@@ -183,7 +186,12 @@ async fn run_phase(
     }
     match phase.step {
         Step::Split => {
-            tokio::time::timeout(workload.duration, split_key_spaces(pool, workload, phase.shards))
+            let split_and_divide = async {
+                split_key_spaces(pool, workload, phase.shards).await?;
+                let Some(group_count) = phase.groups else { return Ok(()) };
+                divide_groups(pool, workload, group_count, phase.shards).await
+            };
+            tokio::time::timeout(workload.duration, split_and_divide)
                 .await
                 .context("some shards did not split or move within --duration")??;
         }

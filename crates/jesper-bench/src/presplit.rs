@@ -1,17 +1,20 @@
 //! Splits the owners' key spaces before the load, so that a short run has the shard count of a mature pool.
 
 use std::time::{Duration, Instant};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use jesper_client::RecordClient;
-use jesper_types::{Key, LabId};
+use jesper_types::{Key, KeyRange, LabId};
 
 use crate::pool::Pool;
 use crate::workload::Workload;
 
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(300);
 const STABLE_DURATION: Duration = Duration::from_secs(1);
+/// Longer than any pause between the seals of one division.
+const DIVISION_INTERVAL: Duration = Duration::from_millis(1500);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Gives this part's owners equal shares of `shard_count` shards, and waits until each is on its slot's replicas.
@@ -27,6 +30,44 @@ pub async fn split_key_spaces(pool: &Pool, workload: &Workload, shard_count: u64
         let is_finished = tokio::time::timeout(SPLIT_TIMEOUT, split_and_move).await.is_ok();
         ensure!(is_finished, "the shards of lab {owner} did not split and move within {SPLIT_TIMEOUT:?}");
         Ok(())
+    }))
+    .await?;
+    Ok(())
+}
+
+/// Divides the largest replica groups of this part's owners until each has an equal share of `group_count`, or one per shard.
+pub async fn divide_groups(
+    pool: &Pool,
+    workload: &Workload,
+    group_count: u64,
+    shard_count: u64,
+) -> Result<()> {
+    let shards_per_owner = list_boundary_keys(workload, shard_count)?.len() as u64;
+    let expected_count = (group_count * shards_per_owner).div_ceil(shard_count) as usize;
+    try_join_all(workload.list_split_owners().map(async |owner| {
+        let client = pool.get_client(owner)?.records();
+        let mut previous_ids = Vec::new();
+        loop {
+            let shards =
+                pool.get_observer().list_shards(client.lab(), &KeyRange::full()).await.unwrap_or_default();
+            let ids = Vec::from_iter(shards.iter().map(|shard| shard.id));
+            // A division that is in progress would otherwise be requested again.
+            if !ids.is_empty() && std::mem::replace(&mut previous_ids, ids.clone()) == ids {
+                let mut groups = BTreeMap::<_, Vec<_>>::new();
+                shards
+                    .iter()
+                    .for_each(|shard| groups.entry(shard.descriptor.slot.id).or_default().push(shard));
+                let missing_count = expected_count.min(shards.len()).saturating_sub(groups.len());
+                if missing_count == 0 {
+                    return anyhow::Ok(());
+                }
+                let mut groups = Vec::from_iter(groups.into_values());
+                groups.sort_by_key(|group| Reverse(group.len()));
+                // The next round repeats a failed request.
+                join_all(groups.iter().take(missing_count).map(|group| client.divide_group(group[0]))).await;
+            }
+            tokio::time::sleep(DIVISION_INTERVAL).await;
+        }
     }))
     .await?;
     Ok(())

@@ -214,6 +214,12 @@ impl<E: Environment> RecordClient<E> {
         self.call_owner(shard, Request::Split { shard: shard.id, key: key.map(<[u8]>::to_vec) }).await
     }
 
+    /// Asks the writer of `shard`, of this client's lab, to move half of its replica group to a new group. It returns before
+    /// that has happened. A group with one shard, or with a shard that is moving, stays as it is.
+    pub async fn divide_group(&self, shard: &Shard) -> Result<()> {
+        self.call_owner(shard, Request::DivideGroup { shard: shard.id }).await
+    }
+
     /// Lets the forked `shard` of this client's lab, or its successors, accept writes again, in a new era.
     /// It also succeeds, and changes nothing, if three replicas report that no fork stops the shard.
     pub async fn resume_shard(&self, shard: &Shard) -> Result<()> {
