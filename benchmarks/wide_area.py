@@ -7,10 +7,12 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -25,6 +27,8 @@ HOST_PATTERN = "198.18.1.{}"
 MAX_MACHINE_COUNT = 256
 RELAY_CORE_COUNT = 4
 START_DELAY_SECONDS = 10
+# This script performs the step `cut-site SECONDS`, and the machines only take a sample.
+CUT_SITE_PATTERN = re.compile(r"(\d+) +cut-site +(\d+)")
 POOL_LIMITS = "split_byte_count=2000000000 split_updates_per_second=300 repair_bytes_per_second=20000000"
 
 
@@ -46,7 +50,14 @@ def main() -> None:
             for index, namespace in enumerate(namespaces)
         ]
         stack.enter_context(start_relay(arguments, directory, descriptors, cores[machine_count:] or cores))
-        command = build_machine_command(arguments, directory)
+        start_time = int(time.time()) + START_DELAY_SECONDS
+        command = build_machine_command(arguments, directory, start_time)
+        for match in CUT_SITE_PATTERN.finditer(arguments.plan.read_text()):
+            cut_time = start_time + int(match[1])
+            for action, due_time in [("add", cut_time), ("delete", cut_time + int(match[2]))]:
+                timer = threading.Timer(due_time - time.time(), change_cut_routes, (arguments, namespaces, action))
+                stack.callback(timer.cancel)
+                timer.start()
         machines = []
         for index, namespace in enumerate(namespaces):
             prefix = ["ip", "netns", "exec", namespace, "taskset", "-c", str(cores[index % len(cores)])]
@@ -108,9 +119,8 @@ def start_relay(
         os.set_blocking(descriptor, False)
         lab = index * arguments.labs // arguments.servers
         is_server = index < arguments.servers
-        position = index / arguments.servers if is_server else (index - arguments.servers) / arguments.clients
         uplink = capped_labs.index(lab) if is_server and lab in capped_labs else None
-        machines.append({"descriptor": descriptor, "site": int(position * SITE_COUNT), "uplink": uplink})
+        machines.append({"descriptor": descriptor, "site": get_site_index(arguments, index), "uplink": uplink})
     network = {
         "machines": machines,
         "uplinks": [{"rate_mbit": arguments.uplink_mbit, "queue_ms": arguments.queue_ms} for _ in capped_labs],
@@ -127,23 +137,43 @@ def start_relay(
             relay.kill()
 
 
-def build_machine_command(arguments: argparse.Namespace, directory: Path) -> list[str]:
+def get_site_index(arguments: argparse.Namespace, machine_index: int) -> int:
+    is_server = machine_index < arguments.servers
+    position = (
+        machine_index / arguments.servers if is_server else (machine_index - arguments.servers) / arguments.clients
+    )
+    return int(position * SITE_COUNT)
+
+
+def change_cut_routes(arguments: argparse.Namespace, namespaces: list[str], action: str) -> None:
+    """Adds or deletes the routes that silently drop every packet between the last site and the others."""
+    is_cut_off = [get_site_index(arguments, index) == SITE_COUNT - 1 for index in range(len(namespaces))]
+    for index, namespace in enumerate(namespaces):
+        hosts = [HOST_PATTERN.format(peer) for peer, flag in enumerate(is_cut_off) if flag != is_cut_off[index]]
+        commands = "".join(f"route {action} {host} dev lo\n" for host in hosts)
+        subprocess.run(["ip", "-netns", namespace, "-batch", "-"], input=commands, text=True, check=True)
+
+
+def build_machine_command(arguments: argparse.Namespace, directory: Path, start_time: int) -> list[str]:
     """Returns the command line that all machines share."""
     plan = (PLAN_DIRECTORY / "setup.plan").read_text() + arguments.plan.read_text()
+    plan, cut_count = CUT_SITE_PATTERN.subn(r"\1 sample", plan)
     (directory / "plan").write_text(plan.replace("RATE", str(arguments.rate * arguments.servers)))
     node_count = arguments.nodes_per_server * arguments.servers // arguments.labs
     limits = " ".join(f"--limit {limit}" for limit in POOL_LIMITS.split())
     site_starts = [(site * arguments.clients, site * arguments.labs) for site in range(SITE_COUNT)]
+    # Without site caps, a site can hold the quorum of another site's shard.
+    lab_sites = "--lab-sites " + ",".join(str(lab // SITE_COUNT) for _, lab in site_starts) if cut_count else ""
     options = {
         "servers": arguments.servers,
         "clients": arguments.clients,
         "machines": arguments.servers,
         "host-pattern": HOST_PATTERN,
-        "start-at": int(time.time()) + START_DELAY_SECONDS,
+        "start-at": start_time,
         "threads": 1,
         "sites": ",".join(f"{client // SITE_COUNT}:{lab // SITE_COUNT}" for client, lab in site_starts),
         "joint-check-port": 9400,
-        "layout": f"--seed wide-area --labs {arguments.labs} --nodes-per-lab {node_count} {limits}",
+        "layout": f"--seed wide-area --labs {arguments.labs} --nodes-per-lab {node_count} {limits} {lab_sites}",
     }
     script = [sys.executable, "-B", str(SCALE_DIRECTORY / "run_machine.py"), str(directory / "plan")]
     return [*script, *(f"--{name}={value}" for name, value in options.items())]

@@ -11,6 +11,7 @@ import lzma
 import os
 import random
 import re
+import select
 import signal
 import subprocess
 import threading
@@ -25,7 +26,7 @@ from resources import count_packets, read_cpu_seconds, sample_node
 from throttle import throttle_processes
 
 BENCH_STEPS = {"split", "preload", "connect", "run"}
-MACHINE_STEPS = {"kill", "kill-labs", "restart", "throttle", "count", "sample"}
+MACHINE_STEPS = {"kill", "kill-labs", "restart", "restart-each", "throttle", "count", "sample"}
 COUNT_ATTEMPTS = 3
 COUNT_TIMEOUT = "60s"
 REPORT_POLL_SECONDS = 1
@@ -166,6 +167,8 @@ class Machine:
             stop_seconds, run_seconds, duration_seconds = map(float, phase.options[1:])
             pids = [node["pid"] for node in self.nodes if node["pid"] is not None]
             throttle_processes(pids, stop_seconds, run_seconds, duration_seconds)
+        if phase.step == "restart-each":
+            self.restart_each_node(phase)
         if phase.step == "count" and not self.is_server:
             labs = sorted(self.arguments.directory.glob("lab-*"))
             labs = labs[-1:] if "--recount" in phase.options else labs
@@ -173,6 +176,19 @@ class Machine:
                 own_labs = labs[self.arguments.clients - 1 - self.part :: self.arguments.clients]
                 counts = executor.map(lambda lab: fetch_count(lab, phase.options), own_labs)
             self.write_result(f"count-{phase.name}", list(counts))
+
+    def restart_each_node(self, phase: Phase) -> None:
+        """Stops and starts this machine's nodes of one lab. The number in a node's name determines its turn."""
+        lab, interval_seconds = phase.options[0], float(phase.options[1])
+        for node in sorted((node for node in self.nodes if node["lab"] == lab), key=lambda node: str(node["node"])):
+            offset_seconds = phase.start_seconds + interval_seconds * int(node["node"].rpartition(".n")[2])
+            time.sleep(max(0, self.arguments.start_at + offset_seconds - time.time()))
+            descriptor = os.pidfd_open(node["pid"])
+            signal.pidfd_send_signal(descriptor, signal.SIGTERM)
+            select.select([descriptor], [], [])
+            os.close(descriptor)
+            self.run_dev_command("start", node["node"])
+            self.nodes = self.run_dev_command("status")
 
     def sample_resources(self) -> Json:
         return {
