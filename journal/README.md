@@ -121,6 +121,8 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [one-machine-0.1.0](one-machine-0.1.0.md) | The figures of release 0.1.0: 44,000 updates a second, short of the peak of 50,000 |
 | [time-at-full-size](time-at-full-size.md) | Where 3,000 nodes spend their time, and what requests wait for |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | What the safety rules of release 0.5.0 cost: at 15,000 updates a second, no node CPU time and 7% more memory. Inconclusive at 30,000 |
+| [datagrams](datagrams.md) | A reply in a datagram is its own acknowledgement: a quarter fewer packets with a large MTU |
+| [read-path](read-path.md) | Reads avoid slow and unconnected replicas, and three redirects refresh all routes of an owner |
 | [wide-area-benchmark](wide-area-benchmark.md) | A benchmark that emulates a wide-area pool on one machine |
 
 ## Tests and structure
