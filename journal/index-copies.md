@@ -28,6 +28,20 @@ that covers its log and has another signer. Only the writer and the standby catc
   It now only probes them. One with an index catches up, and one without has erased its values and says so. `purge_value_of_dropped_index` also passes without that erasure, because compaction frees the segments
   of its small store. No test therefore fails without the erasure.
 
+## Measurements
+
+`test_restart_copies_whole_index` restarts the six nodes of an owner in turn. Commit b2f8aabb kept 5.25 copies per record (one run), and the change at most 2.2 (ten runs).
+
+`benchmarks/rolling_restart.py`, with the optimized test build on eight cores of a busy host, data on tmpfs, and shorter pauses. One run each:
+
+| Records | Index copies per record | A replica of all records: resident memory | Its time until it serves | The owner's nodes: most memory, longest time |
+|---|---|---|---|---|
+| 800,000 | 2.00 | 167 MB | 1.1 s | 108 MB, 0.5 s |
+| 2,250,000 | 2.00 | 387 MB | 2.6 s | 240 MB, 3.1 s |
+
+Linear extrapolation to 4.5 million gives 730 MB, within the goal of 1 GB, and 5.0 s, exactly the goal. **That size is not measured:** one preload was refused as overloaded, and one exceeded its time.
+From 16 to 24 s after the last restart, most nodes used 0.4 to 1.1% of a core. In the larger run three of the owner's used about 7%; freeing dropped indexes may explain that, but I did not check.
+
 ## What remains
 
 The standby of a shard below 20,000 records keeps an index that it has, although no writer refreshes it. An index that was dropped must be copied whole if both the writer and the standby fail.
