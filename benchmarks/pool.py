@@ -40,12 +40,12 @@ class Pool:
 
 
 @contextlib.contextmanager
-def start_pool(binary: Path, directory: Path) -> Iterator[Pool]:
-    """Yields a pool with the default layout and the private namespace `data`."""
+def start_pool(binary: Path, directory: Path, *layout: str) -> Iterator[Pool]:
+    """Yields a pool with the `layout` options of `dev up` and the private namespace `data`."""
     # The nodes are detached, so SIGTERM must unwind to the clean-up below.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     pool = Pool(binary.resolve(), directory)
-    pool.run_command("dev", "up", "--dir", directory, "--allow-native", "--detach")
+    pool.run_command("dev", "up", "--dir", directory, "--allow-native", "--detach", *layout)
     try:
         pool.run_command("namespace", "create", "data")
         yield pool

@@ -56,6 +56,10 @@ class ObjectInfo:
     @property
     def state(self) -> Literal["live", "deleted", "purged"]: ...
     @property
+    def trimmed_before(self) -> int | None:
+        """The owner has trimmed the key's versions below this one, so no history lists them."""
+
+    @property
     def metadata(self) -> dict[str, str]: ...
 
 @final

@@ -231,7 +231,7 @@ class Client(BaseClient):
     def history(
         self, address: str, *, from_version: int = 1, proof: FilePath | None = None
     ) -> builtins.list[ObjectInfo]:
-        """Returns every version, oldest first. Raises `NotFoundError` if the key was never written."""
+        """Returns every version from `trimmed_before` on, oldest first. Raises `NotFoundError` if there is none."""
         return self._session.history(address, from_version, proof).wait()
 
     def list(

@@ -5,7 +5,7 @@ Only `NotFoundError` is an `OSError`, because libraries such as fsspec treat any
 
 from typing import Any, Literal, NoReturn
 
-MissingState = Literal["absent", "deleted", "purged", "no_namespace", "no_snapshot"]
+MissingState = Literal["absent", "deleted", "purged", "trimmed", "no_namespace", "no_snapshot"]
 
 
 class JesperError(Exception):
@@ -15,7 +15,7 @@ class JesperError(Exception):
 
 
 class NotFoundError(JesperError, FileNotFoundError):
-    """A proof shows that there is no value. `version` is the deleted or purged one, and otherwise 0.
+    """A proof shows that there is no value. `version` is the deleted, purged or trimmed one, and otherwise 0.
 
     With `is_stale`, the proof is from one replica, which can lack a saved write.
     """

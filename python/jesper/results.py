@@ -55,7 +55,10 @@ class Proof:
     kind: Literal["record", "absence", "range", "storage_receipt"]
     owner: str
     objects: list[ObjectInfo]
-    """All live objects of a range in key order, or one key's versions from the requested one to the latest."""
+    """All live objects of a range in key order, or one key's proved versions from the requested one on.
+
+    If the requested one is trimmed, the first object is a later one, and has `trimmed_before`.
+    """
     _start: bytes = field(repr=False)
     _end: bytes | None = field(repr=False)
     follows_possible_loss: bool = False

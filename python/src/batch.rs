@@ -90,7 +90,10 @@ where
     let results = Vec::from_iter(results.into_iter().map(|result| result.expect("every item has run")));
     let failure_index = results.iter().position(|ItemResult(result)| {
         result.as_ref().is_err_and(|failure| {
-            !matches!(failure.class, ErrorClass::NotFound { state: "absent" | "deleted" | "purged", .. })
+            !matches!(
+                failure.class,
+                ErrorClass::NotFound { state: "absent" | "deleted" | "purged" | "trimmed", .. }
+            )
         })
     });
     Ok((results, failure_index))

@@ -129,6 +129,7 @@ impl From<ObjectError> for Failure {
                     MissingState::Absent => "absent",
                     MissingState::Deleted => "deleted",
                     MissingState::Purged => "purged",
+                    MissingState::Trimmed => "trimmed",
                 };
                 ErrorClass::NotFound { state, version, is_stale }
             }

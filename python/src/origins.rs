@@ -43,8 +43,10 @@ impl Connection {
 
     pub async fn describe_versions(&self, versions: Vec<Version>) -> Vec<ObjectInfo> {
         let mut results = Vec::with_capacity(versions.len());
-        for Version { info, state } in versions {
-            results.push(self.describe_object(info).await.with_purged(state == VersionState::Purged));
+        for Version { info, state, trimmed_before } in versions {
+            results.push(
+                self.describe_object(info).await.with_history(state == VersionState::Purged, trimmed_before),
+            );
         }
         results
     }

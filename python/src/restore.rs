@@ -32,7 +32,7 @@ impl Connection {
     }
 
     /// Returns one result per key, and the index of the failure to raise. Any failure other than a concurrent write,
-    /// an ambiguous date or a purged value is the last result.
+    /// an ambiguous date or a purged or trimmed value is the last result.
     pub async fn restore_prefix(
         &self,
         prefix: Address,
@@ -52,7 +52,7 @@ impl Connection {
                 failure_index = Some(results.len());
                 !matches!(
                     failure.class,
-                    ErrorClass::Conflict { .. } | ErrorClass::NotFound { state: "purged", .. }
+                    ErrorClass::Conflict { .. } | ErrorClass::NotFound { state: "purged" | "trimmed", .. }
                 )
             });
             results.push(ItemResult(result));
@@ -72,6 +72,9 @@ impl Connection {
             RestoreOutcome::Deleted => ("deleted", None),
             RestoreOutcome::Unchanged => ("unchanged", None),
             RestoreOutcome::NoValue => ("no_value", None),
+            RestoreOutcome::Trimmed { version } => {
+                return Err(ObjectError::from_missing_state(key, MissingState::Trimmed, version).into());
+            }
             RestoreOutcome::Purged { version } => {
                 return Err(ObjectError::from_missing_state(key, MissingState::Purged, version).into());
             }

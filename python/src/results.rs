@@ -37,6 +37,8 @@ pub struct ObjectInfo {
     is_purged: bool,
     #[pyo3(get)]
     metadata: BTreeMap<String, String>,
+    #[pyo3(get)]
+    trimmed_before: Option<u64>,
 }
 
 /// One proved version of an object, with its value.
@@ -79,6 +81,7 @@ impl ObjectInfo {
         let (counter, header) = (info.header.counter, info.header);
         Self {
             origin,
+            trimmed_before: header.get_trimmed_before(),
             key: header.key,
             size: info.size,
             version: header.version,
@@ -90,8 +93,9 @@ impl ObjectInfo {
         }
     }
 
-    pub fn with_purged(self, is_purged: bool) -> Self {
-        Self { is_purged, ..self }
+    /// Adds what the key's latest header says about this version and about the older ones.
+    pub fn with_history(self, is_purged: bool, trimmed_before: Option<u64>) -> Self {
+        Self { is_purged, trimmed_before, ..self }
     }
 }
 

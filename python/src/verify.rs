@@ -95,9 +95,12 @@ fn verify_claim(
         // Nobody signs `min_version`, so it must not remove the latest version.
         let min_version = page.min_version.min(latest.as_ref().map(|header| header.version)).unwrap_or(0);
         let (owner, is_history) = (page.owner(), page.min_version.is_some());
+        let is_trimmed = Some(page.max_version) < page.get_trimmed_before();
         let mut records = page.records;
         records.retain(|Record { header, .. }| {
-            (min_version..=page.max_version).contains(&header.version) && !(is_history && header.is_amendment)
+            is_trimmed
+                || (min_version..=page.max_version).contains(&header.version)
+                    && !(is_history && header.is_amendment)
         });
         records.reverse();
         (if latest.is_some() { "record" } else { "absence" }, owner, page.query.range, records)
@@ -135,10 +138,11 @@ fn verify_claim(
     let owner_name = verifier.membership().get_lab_name(&owner);
     let infos = Vec::from_iter(records.into_iter().map(|Record { header, .. }| {
         let is_purged = latest.as_ref().is_some_and(|latest| latest.is_removed(header.version));
+        let trimmed_before = latest.as_ref().unwrap_or(&header).get_trimmed_before();
         let info = jesper_client::ObjectInfo::from_header(owner, header, |_, _| None);
         let author = info.header.author;
         let origin = Origin { owner: owner_name.clone(), author, author_name: author.to_string() };
-        ObjectInfo::new(Arc::new(origin), info).with_purged(is_purged)
+        ObjectInfo::new(Arc::new(origin), info).with_history(is_purged, trimmed_before)
     }));
 
     Ok(Dataclass("Proof", (kind, owner_name, infos, range.start, range.end, follows_possible_loss)))

@@ -24,7 +24,9 @@ impl RecordHeader {
         let is_open_marker = self.is_live && self.version == 1 && self.key.is_in_namespace(UPLOADS_NAMESPACE);
         let marker_bytes = if is_open_marker { self.count_link_bytes() + CLOSED_MARKER_BYTES } else { 0 };
         let key_bytes = LEAF_BYTES + 2 * self.key.as_bytes().len() + tombstone_count * tombstone_bytes;
-        self.retained_bytes.saturating_add(self.chain_bytes).saturating_add(key_bytes as u64 + marker_bytes)
+        let chain_bytes =
+            self.chain_bytes.saturating_sub(self.trim_point.map_or(0, |point| point.chain_bytes));
+        self.retained_bytes.saturating_add(chain_bytes).saturating_add(key_bytes as u64 + marker_bytes)
     }
 
     /// Returns what this header adds to `chain_bytes`.
@@ -39,7 +41,7 @@ impl Mutation {
         match &self.operation {
             Operation::Put { value, metadata } => count_link_bytes(&self.key, metadata, 0) + value.len(),
             Operation::Expire { versions, .. } => count_link_bytes(&self.key, &[], versions.len()),
-            Operation::Delete | Operation::Purge => count_link_bytes(&self.key, &[], 0),
+            Operation::Delete | Operation::Purge | Operation::Trim(_) => count_link_bytes(&self.key, &[], 0),
         }
     }
 }

@@ -1,13 +1,15 @@
 //! The structure of a key's version chain, and the part of it that a history read returns.
 //!
 //! Besides `previous`, a header names a few older links by hash, as in a skip list. The proof of any version
-//! therefore has a few hundred links, however long the chain is.
+//! therefore has a few hundred links, however long the chain is. The owner can trim the oldest links, and each later
+//! header then says where the chain starts.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, RecordHeader};
+use crate::fault_injection::{Rule, is_enforced};
+use crate::{Hash, RecordHeader, Timestamp};
 
 /// The targets of the lowest skip level are 2 to this power bytes of `chain_bytes` apart: about 230 links.
 const FIRST_SKIP_BITS: u32 = 16;
@@ -18,7 +20,18 @@ pub const MAX_SKIP_LEVELS: usize = (u64::BITS - FIRST_SKIP_BITS).div_ceil(SKIP_L
 
 const IS_AMENDMENT: u8 = 1;
 const HAS_SKIP_HASHES: u8 = 2;
-const ALL_FLAGS: u8 = IS_AMENDMENT | HAS_SKIP_HASHES;
+const HAS_TRIM_POINT: u8 = 4;
+
+/// The owner's statement that a key's links below `first_version` are freed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TrimPoint {
+    pub first_version: u64,
+    /// That of the newest trimmed link. The key's charge no longer includes it.
+    pub chain_bytes: u64,
+    /// That of the newest trimmed link, so no trimmed request id was created later.
+    pub timestamp: Timestamp,
+}
+const ALL_FLAGS: u8 = IS_AMENDMENT | HAS_SKIP_HASHES | HAS_TRIM_POINT;
 
 /// The versions whose original links a history holds, besides the links that lead to them from the latest one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +48,24 @@ pub struct LinkId {
     pub chain_bytes: u64,
 }
 
+impl TrimPoint {
+    /// Returns the point that trims `link`, which is the last one of its version, and all older links.
+    pub fn from_last_link(link: &RecordHeader) -> Self {
+        Self {
+            first_version: link.version.saturating_add(1),
+            chain_bytes: link.chain_bytes,
+            timestamp: link.timestamp,
+        }
+    }
+
+    /// Returns whether this point trims more than `earlier`.
+    pub fn follows(&self, earlier: Option<Self>) -> bool {
+        let Self { first_version, chain_bytes, timestamp } =
+            earlier.unwrap_or(Self { first_version: 1, chain_bytes: 0, timestamp: 0 });
+        self.first_version > first_version && self.chain_bytes > chain_bytes && self.timestamp >= timestamp
+    }
+}
+
 impl HistoryRange {
     /// Returns the range of all links from the latest down to `min_version`.
     pub fn from_min_version(min_version: u64) -> Self {
@@ -45,9 +76,12 @@ impl HistoryRange {
         Self { min_version: version, max_version: version }
     }
 
-    /// Returns whether the history ends with `link`.
-    pub fn is_last_link(&self, link: &RecordHeader) -> bool {
-        link.previous.is_none() || link.version <= self.min_version && !link.is_amendment
+    /// Returns whether the history from `latest` ends with `link`. If all its versions are trimmed, any link ends it.
+    pub fn is_last_link(&self, latest: &RecordHeader, link: &RecordHeader) -> bool {
+        link.previous.is_none()
+            || link.version <= self.min_version && !link.is_amendment
+            || latest.is_first_link(link)
+            || latest.is_trimmed(self.max_version.max(self.min_version))
     }
 
     /// Returns whether a history may omit the links directly above a link of `version`.
@@ -57,6 +91,35 @@ impl HistoryRange {
 }
 
 impl RecordHeader {
+    /// Returns the first version that is not trimmed, if any version is.
+    pub fn get_trimmed_before(&self) -> Option<u64> {
+        self.trim_point.map(|point| point.first_version)
+    }
+
+    pub fn get_first_version(&self) -> u64 {
+        self.get_trimmed_before().unwrap_or(1)
+    }
+
+    pub fn is_trimmed(&self, version: u64) -> bool {
+        self.trim_point.is_some_and(|point| version < point.first_version)
+    }
+
+    /// Returns whether this latest header has trimmed the predecessor of `link`. No walk from it may pass that link.
+    pub fn is_first_link(&self, link: &Self) -> bool {
+        self.is_trimmed(link.version.saturating_sub(u64::from(!link.is_amendment)))
+    }
+
+    /// Returns whether this header may have `point`, as far as that shows without the trimmed links.
+    pub fn allows_trim_point(&self, point: &TrimPoint) -> bool {
+        // Work receipts, the ids of old jobs and upload markers rely on complete histories.
+        (!self.key.namespace().starts_with('_') || !is_enforced(Rule::KeepReservedHistory))
+            && (point.first_version <= self.find_retained_version(1)
+                || !is_enforced(Rule::TrimOnlyRemovedVersions))
+            && (2..=self.version).contains(&point.first_version)
+            && point.chain_bytes <= self.get_previous_chain_bytes()
+            && point.timestamp <= self.timestamp
+    }
+
     pub fn compute_link_id(&self) -> LinkId {
         LinkId { hash: self.compute_hash(), chain_bytes: self.chain_bytes }
     }
@@ -91,7 +154,9 @@ impl RecordHeader {
 impl BorshSerialize for RecordHeader {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let has_skip_hashes = !self.skip_hashes.is_empty();
-        let flags = u8::from(self.is_amendment) * IS_AMENDMENT + u8::from(has_skip_hashes) * HAS_SKIP_HASHES;
+        let flags = u8::from(self.is_amendment) * IS_AMENDMENT
+            + u8::from(has_skip_hashes) * HAS_SKIP_HASHES
+            + u8::from(self.trim_point.is_some()) * HAS_TRIM_POINT;
         (&self.key, self.counter, self.version, &self.previous, self.is_live, flags).serialize(writer)?;
         (&self.value_hash, self.value_size, &self.metadata, &self.author).serialize(writer)?;
         (self.request_id, self.timestamp, self.modified_at).serialize(writer)?;
@@ -99,7 +164,7 @@ impl BorshSerialize for RecordHeader {
         if has_skip_hashes {
             self.skip_hashes.serialize(writer)?;
         }
-        Ok(())
+        self.trim_point.map_or(Ok(()), |point| point.serialize(writer))
     }
 }
 
@@ -118,6 +183,8 @@ impl BorshDeserialize for RecordHeader {
             true => crate::decode_bounded_list::<MAX_SKIP_LEVELS, Hash, _>(reader)?,
             false => Vec::new(),
         };
+        let trim_point =
+            (flags & HAS_TRIM_POINT != 0).then(|| TrimPoint::deserialize_reader(reader)).transpose()?;
         if has_skip_hashes == skip_hashes.is_empty() {
             return Err(create_flags_error());
         }
@@ -139,6 +206,7 @@ impl BorshDeserialize for RecordHeader {
             retained_bytes,
             chain_bytes,
             skip_hashes,
+            trim_point,
         })
     }
 }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Counter, Hash, Key, PublicKey, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Timestamp, hash_object,
-    hash_value,
+    Counter, Hash, Key, PublicKey, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Timestamp, TrimPoint,
+    hash_object, hash_value,
 };
 
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
@@ -49,6 +49,8 @@ pub enum Operation {
         versions: Vec<VersionRange>,
         byte_count: u64,
     },
+    /// Frees the links of the oldest versions, whose values are already removed.
+    Trim(TrimPoint),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,7 +79,7 @@ pub struct RecordHeader {
     pub previous: Option<Hash>,
     /// False for a tombstone.
     pub is_live: bool,
-    /// An amendment repeats its predecessor's version and value, and only extends `removed`.
+    /// An amendment repeats its predecessor's version and value, and only extends `removed` or raises `trim_point`.
     pub is_amendment: bool,
     pub value_hash: Hash,
     pub value_size: u32,
@@ -92,11 +94,13 @@ pub struct RecordHeader {
     pub removed: Vec<VersionRange>,
     /// The total `value_size` of the key's retained versions.
     pub retained_bytes: u64,
-    /// The space that this header and all its predecessors take on a replica. It never decreases.
+    /// The space that this header and all its predecessors take on a replica, trimmed ones included.
     pub chain_bytes: u64,
     /// The hash of an older link per skip level, lowest level first: see [`Self::get_skip_boundary`]. It is empty in
     /// a short chain, and in one that only format versions 1 to 4 have written.
     pub skip_hashes: Vec<Hash>,
+    /// Where the chain starts, if the owner has trimmed it.
+    pub trim_point: Option<TrimPoint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -111,6 +115,11 @@ pub enum MutationError {
         "expired versions must precede the current one, form at most {MAX_REMOVED_RANGES} ranges and match byte_count"
     )]
     InvalidExpiry,
+    #[error(
+        "a trim must name a link of a key outside the reserved namespaces that follows the trim point, precedes all retained versions, and is {} s older than request_id",
+        REQUEST_ID_RETENTION_US / 1_000_000
+    )]
+    InvalidTrim,
 }
 
 pub fn check_metadata_size(key: &Key, metadata: &[u8]) -> Result<(), MutationError> {
@@ -195,6 +204,7 @@ impl Mutation {
             retained_bytes: current.map_or(0, |header| header.retained_bytes) + value.len() as u64,
             chain_bytes: current.map_or(0, |header| header.chain_bytes),
             skip_hashes,
+            trim_point: current.and_then(|header| header.trim_point),
         };
         match &self.operation {
             Operation::Put { metadata, .. } => {
@@ -208,18 +218,17 @@ impl Mutation {
                 header.retained_bytes = 0;
             }
             Operation::Expire { versions, byte_count } => {
-                let current = current.ok_or(MutationError::InvalidExpiry)?;
-                let request_id = self.request_id;
-                header = RecordHeader {
-                    counter,
-                    previous,
-                    is_amendment: true,
-                    request_id,
-                    timestamp,
-                    skip_hashes: header.skip_hashes,
-                    ..current.clone()
-                };
+                header = header.into_amendment(current.ok_or(MutationError::InvalidExpiry)?);
                 header.expire_versions(versions, *byte_count).ok_or(MutationError::InvalidExpiry)?;
+            }
+            Operation::Trim(point) => {
+                let is_old =
+                    point.timestamp.saturating_add(REQUEST_ID_RETENTION_US) <= self.request_id.created_at;
+                let current = current.filter(|current| {
+                    is_old && point.follows(current.trim_point) && current.allows_trim_point(point)
+                });
+                header = header.into_amendment(current.ok_or(MutationError::InvalidTrim)?);
+                header.trim_point = Some(*point);
             }
         }
         header.chain_bytes += header.count_link_bytes();
@@ -262,6 +271,12 @@ impl RecordHeader {
 
     pub fn matches_value(&self, value: &[u8]) -> bool {
         value.len() == self.value_size as usize && hash_value(value) == self.value_hash
+    }
+
+    /// Returns the amendment of `current` that takes this link's place in the chain.
+    fn into_amendment(self, current: &Self) -> Self {
+        let Self { counter, previous, request_id, timestamp, skip_hashes, .. } = self;
+        Self { counter, previous, is_amendment: true, request_id, timestamp, skip_hashes, ..current.clone() }
     }
 
     fn expire_versions(&mut self, versions: &[VersionRange], byte_count: u64) -> Option<()> {

@@ -27,6 +27,9 @@ pub struct ObjectRow<'a> {
     pub state: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale: Option<bool>,
+    /// The key's lower versions are trimmed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trimmed_before: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub author: Option<PublicKey>,
     #[serde(skip_serializing_if = "String::is_empty")]
@@ -52,6 +55,7 @@ impl<'a> ObjectRow<'a> {
             modified: format_time(info.get_modified_time()),
             state: None,
             stale: None,
+            trimmed_before: None,
             author: None,
             author_name: String::new(),
             metadata: &info.metadata.user,
@@ -63,8 +67,12 @@ impl<'a> ObjectRow<'a> {
         Self { author: Some(author), author_name: authors.get_name(&author), ..Self::new(info) }
     }
 
-    pub fn from_version(Version { info, state }: &'a Version, authors: &AuthorNames) -> Self {
-        Self { state: Some(state.as_str()), ..Self::with_author(info, authors) }
+    pub fn from_version(Version { info, state, trimmed_before }: &'a Version, authors: &AuthorNames) -> Self {
+        Self {
+            state: Some(state.as_str()),
+            trimmed_before: *trimmed_before,
+            ..Self::with_author(info, authors)
+        }
     }
 
     /// Returns the first columns of a line of `history` or `watch`.

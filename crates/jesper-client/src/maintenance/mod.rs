@@ -6,6 +6,7 @@
 mod history_windows;
 mod retention;
 mod service;
+mod trimming;
 
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ pub struct RetentionReport {
     pub version_count: u64,
     /// Stored bytes, including chunks.
     pub byte_count: u64,
+    /// Versions whose headers it freed.
+    pub trimmed_count: u64,
     /// Expired values that stay, because the header of their key cannot list another removed range.
     pub deferred_count: u64,
     /// The pass stopped early because a snapshot is being created.

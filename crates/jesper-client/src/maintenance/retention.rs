@@ -4,8 +4,9 @@
 //! list a version that was already replaced, and one that started earlier is visible as a marker or record.
 //!
 //! An expiry precedes the removal of its chunks. Each pass ends with those that an interrupted one has left.
+//! Each batch ends with a trim of the versions that are removed.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, HashSet, btree_map};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use jesper_types::{
 
 use super::RetentionReport;
 use super::history_windows::{MIN_WINDOW_VERSIONS, grow_window};
+use super::trimming::{MIN_TRIMMED_VERSIONS, can_trim};
 use crate::{AgeVerifier, Client, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot};
 
 const BATCH_KEY_COUNT: usize = 1024;
@@ -85,13 +87,14 @@ impl Client {
             .inspect_ok(|header| {
                 has_earlier_removal.fetch_or(!header.removed.is_empty(), Ordering::Relaxed);
             })
-            .try_filter(|header| future::ready(header.retained_bytes > header.value_size.into()))
+            .try_filter(|header| future::ready(has_old_versions(header) || can_trim(header)))
             .try_chunks(BATCH_KEY_COUNT);
         let (mut snapshots, mut snapshot_error) = (BTreeMap::new(), None);
-        let mut read_error = None;
+        let (mut read_error, mut trim_error) = (None, None);
         while read_error.is_none()
             && let Some(batch) = batches.try_next().await.map_err(|error| error.1)?
         {
+            let (batch, mut trimmable): (Vec<_>, Vec<_>) = batch.into_iter().partition(has_old_versions);
             let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, &ages));
             // The keys before a failed read are still processed, so the next pass has less to read.
             let mut candidates = Vec::new();
@@ -100,11 +103,9 @@ impl Client {
                 future::ok(())
             };
             read_error = reads.buffered(MAX_READS_IN_FLIGHT).try_for_each(add_candidates).await.err();
+            trimmable.extend(candidates.iter().map(|key| key.latest.clone()));
             candidates.retain(|key| !key.versions.is_empty());
-            if candidates.is_empty() {
-                continue;
-            }
-            if !self.refresh_snapshots(&namespace.name, &mut snapshots).await? {
+            if !candidates.is_empty() && !self.refresh_snapshots(&namespace.name, &mut snapshots).await? {
                 report.is_suspended = true;
                 return Ok(());
             }
@@ -119,6 +120,8 @@ impl Client {
                 report.deferred_count += key.limit_range_count();
             }
             candidates.retain(|key| !key.versions.is_empty());
+            let expiring_keys = HashSet::<_>::from_iter(candidates.iter().map(|key| &key.latest.key));
+            trimmable.retain(|latest| !expiring_keys.contains(&latest.key));
             let has_failed = AtomicBool::new(false);
             let mut writes = stream::iter(candidates)
                 .take_while(|_| future::ready(!has_failed.load(Ordering::Relaxed)))
@@ -128,7 +131,8 @@ impl Client {
             let mut first_error = None;
             while let Some(result) = writes.next().await {
                 match result {
-                    Ok((version_count, byte_count)) => {
+                    Ok((latest, version_count, byte_count)) => {
+                        trimmable.push(latest);
                         report.version_count += version_count;
                         report.byte_count += byte_count;
                     }
@@ -139,6 +143,11 @@ impl Client {
                 }
             }
             first_error.map_or(Ok(()), Err)?;
+            // A trim needs further shards, whose unavailability must not stop the expiries of later keys.
+            match Box::pin(self.trim_keys(&namespace.name, trimmable)).await {
+                Ok(version_count) => report.trimmed_count += version_count,
+                Err(error) => trim_error = Some(error),
+            }
             if remover.is_extended.load(Ordering::Relaxed) {
                 break;
             }
@@ -151,7 +160,13 @@ impl Client {
                 Err(error) => tracing::debug!(%error, "cannot remove the chunks of expired versions"),
             }
         }
-        remover.quota_error.into_inner().map(ObjectError::from).or(snapshot_error).map_or(Ok(()), Err)
+        remover
+            .quota_error
+            .into_inner()
+            .map(ObjectError::from)
+            .or(snapshot_error)
+            .or(trim_error)
+            .map_or(Ok(()), Err)
     }
 
     /// Returns the retained values of the key of `latest` whose successors have the minimum age, oldest first.
@@ -216,34 +231,36 @@ impl Client {
 }
 
 impl Remover<'_> {
-    /// Returns the numbers of values and bytes removed.
-    async fn expire_versions(&self, candidates: Candidates) -> ObjectResult<(u64, u64)> {
-        let (key, mut expired_headers) = (&candidates.latest.key, Vec::new());
+    /// Returns the key's latest known header, and the numbers of values and bytes removed.
+    async fn expire_versions(&self, candidates: Candidates) -> ObjectResult<(RecordHeader, u64, u64)> {
+        let (mut latest, mut expired_headers) = (candidates.latest, Vec::new());
         // The shard's later commits wait while its members read the expired links.
         for batch in candidates.versions.chunks(MAX_VERSIONS_PER_EXPIRY) {
             let mut headers = batch.to_vec();
             headers.sort_by_key(|header| header.version);
-            if self.is_period_extended().await? || !self.write_expiry(key, &headers).await? {
+            if self.is_period_extended().await? {
                 break;
             }
+            let Some(amendment) = self.write_expiry(&latest.key, &headers).await? else { break };
+            latest = amendment;
             expired_headers.extend(headers);
         }
-        let chunk_bytes = self.client.finish_expiry(key, &expired_headers).await?;
+        let chunk_bytes = self.client.finish_expiry(&latest.key, &expired_headers).await?;
         let value_count = expired_headers.iter().filter(|header| header.is_live).count() as u64;
-        Ok((value_count, sum_value_sizes(&expired_headers) + chunk_bytes))
+        Ok((latest, value_count, sum_value_sizes(&expired_headers) + chunk_bytes))
     }
 
-    /// Returns false if the writer has refused to expire the sorted `headers`.
-    async fn write_expiry(&self, key: &Key, headers: &[RecordHeader]) -> ObjectResult<bool> {
+    /// Returns the amendment, unless the writer has refused to expire the sorted `headers`.
+    async fn write_expiry(&self, key: &Key, headers: &[RecordHeader]) -> ObjectResult<Option<RecordHeader>> {
         let versions = split_into_runs(headers).map(get_version_range).collect();
         let operation = Operation::Expire { versions, byte_count: sum_value_sizes(headers) };
         match self.client.write_record(key, operation, Condition::Always).await {
-            Ok(_) => Ok(true),
+            Ok(saved) => Ok(Some(saved.into_inner().header)),
             // The writer refuses versions that a concurrent pass or purge has already removed.
-            Err(Error::InvalidArgument(_)) => Ok(false),
+            Err(Error::InvalidArgument(_)) => Ok(None),
             Err(error @ Error::QuotaExceeded(_)) => {
                 self.quota_error.get_or_init(|| error);
-                Ok(false)
+                Ok(None)
             }
             Err(error) => Err(error.into()),
         }
@@ -284,6 +301,13 @@ impl Candidates {
         self.versions = selected;
         dropped_count
     }
+}
+
+/// Returns whether an expiry can free a value of the key of `latest`, or let a trim free its tombstones and empty values.
+fn has_old_versions(latest: &RecordHeader) -> bool {
+    let removed_count: u64 = latest.removed.iter().map(|range| range.last + 1 - range.first).sum();
+    latest.retained_bytes > latest.value_size.into()
+        || latest.version.saturating_sub(removed_count) > MIN_TRIMMED_VERSIONS
 }
 
 fn sum_value_sizes(headers: &[RecordHeader]) -> u64 {

@@ -102,6 +102,9 @@ pub enum MissingState {
     Deleted,
     #[error("is purged: the owner removed the value")]
     Purged,
+    /// The version existed, as a value or as a tombstone.
+    #[error("is trimmed: the owner removed that version from the history")]
+    Trimmed,
 }
 
 impl ObjectError {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{DataKey, HistoryRange, Key, KeyRange, LabId, RecordHeader};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -30,6 +31,8 @@ pub struct GetOptions {
 pub struct Version {
     pub info: ObjectInfo,
     pub state: VersionState,
+    /// The owner has trimmed the key's versions below this one, so no history lists them.
+    pub trimmed_before: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +121,11 @@ impl Client {
         let (owner, is_stale) = (page.owner(), page.is_stale);
         let create_error =
             |state, version| ObjectError::Missing { key: key.clone(), state, version, is_stale };
+        if let Some(version) = options.version.filter(|&version| Some(version) < page.get_trimmed_before())
+            && is_enforced(Rule::ReportTrimmedVersion)
+        {
+            return Err(create_error(MissingState::Trimmed, version));
+        }
         let selected = options.version.map_or(page.get_latest(), |version| page.find_version(version));
         let Some((latest, selected)) = page.get_latest().zip(selected) else {
             return Err(create_error(MissingState::Absent, 0));
@@ -215,7 +223,8 @@ impl Client {
         .boxed()
     }
 
-    /// Returns every version of `key`, newest first. It is empty if the key was never written.
+    /// Returns every version of `key` from [`Version::trimmed_before`] on, newest first. It is empty only if the key
+    /// was never written.
     pub async fn get_history(&self, owner: LabId, key: &Key) -> ObjectResult<Vec<Version>> {
         // On a forked shard `Fresh` falls back to one replica, and this result has no `is_stale` label.
         Ok(self.describe_history(self.records.get_history(owner, key, 1, Consistency::Saved).await?))
@@ -235,6 +244,7 @@ impl Client {
             .map(|header| Version {
                 state: VersionState::from_headers(&header, &latest),
                 info: self.describe_header(owner, header),
+                trimmed_before: latest.get_trimmed_before(),
             })
             .collect()
     }

@@ -1,7 +1,7 @@
 //! Deletes and purges.
 //!
 //! A purge takes effect in one write, and only then removes the chunks. Headers keep their upload ids, so the
-//! key's history leads to every chunk that an interrupted purge has left.
+//! key's history leads to every chunk that an interrupted purge has left. A trim removes those chunks first.
 
 use std::collections::HashSet;
 
@@ -34,6 +34,7 @@ impl Client {
     }
 
     /// Irreversibly removes the values and chunks of all versions of `key`, also those that a snapshot pins.
+    /// With the admin permission, it also trims the versions that are over ten minutes old.
     pub async fn purge(&self, key: &Key) -> ObjectResult<Saved> {
         self.purge_if(key, Condition::Always).await
     }
@@ -66,6 +67,9 @@ impl Client {
             Box::pin(purge_uploads)
                 .await
                 .map_err(|error| ObjectError::IncompletePurge { key: key.clone(), cause: Box::new(error) })?;
+        }
+        if let Err(error) = Box::pin(self.trim_purged_versions(&history, &saved.header)).await {
+            tracing::debug!(%error, "cannot trim the history of a purged key");
         }
         Ok(saved)
     }

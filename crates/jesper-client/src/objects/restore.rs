@@ -1,9 +1,10 @@
-//! Undoes writes by saving an earlier version again. History only grows, so a restoration can be undone too.
+//! Undoes writes by saving an earlier version again. That adds a version, so a restoration can be undone too.
 
 use std::{io, sync::Arc, time::SystemTime};
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{HistoryRange, Key, KeyRange, RecordHeader, wire::Condition};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -71,6 +72,16 @@ pub enum RestoreOutcome {
     NoValue,
     /// The owner has removed the value of `version`, so the key keeps its state.
     Purged { version: u64 },
+    /// The target is or can be among the trimmed versions up to `version`, so the key keeps its state.
+    Trimmed { version: u64 },
+}
+
+/// The result of the search for the version that a target selects.
+enum Search {
+    Found(Box<Version>),
+    NotFound,
+    /// No later version than this trimmed one is selected.
+    Trimmed(u64),
 }
 
 /// What the restorations of one call share.
@@ -91,6 +102,7 @@ impl Client {
         match restoration.outcome {
             RestoreOutcome::NoValue => Err(ObjectError::NoEarlierValue(key.clone())),
             RestoreOutcome::Purged { version } => Err(create_error(MissingState::Purged, version)),
+            RestoreOutcome::Trimmed { version } => Err(create_error(MissingState::Trimmed, version)),
             _ => Ok(restoration),
         }
     }
@@ -127,7 +139,13 @@ impl Client {
         require_writable(&latest.key)?;
         let (key, condition) = (latest.key.clone(), Condition::Version(latest.version));
         let latest = self.describe_header(self.lab(), latest);
-        let source = self.find_target_version(&latest, target, time.as_ref()).await?;
+        let source = match self.find_target_version(&latest, target, time.as_ref()).await? {
+            Search::Found(version) => Some(*version),
+            Search::Trimmed(version) if is_enforced(Rule::RefuseTrimmedRestoration) => {
+                return Ok(Restoration { key, outcome: RestoreOutcome::Trimmed { version }, saved: None });
+            }
+            Search::NotFound | Search::Trimmed(_) => None,
+        };
         let may_delete = match target {
             RestoreTarget::Previous => source.is_some(),
             _ => time.is_some() && deletes_newer_keys,
@@ -138,7 +156,7 @@ impl Client {
             Some(Version { info, .. }) if has_same_contents(&info.header, &latest.header) => {
                 RestoreOutcome::Unchanged
             }
-            Some(Version { info, state: VersionState::Live }) => {
+            Some(Version { info, state: VersionState::Live, .. }) => {
                 let version = info.header.version;
                 if !is_dry_run {
                     let _permits =
@@ -176,7 +194,7 @@ impl Client {
         latest: &ObjectInfo,
         target: RestoreTarget,
         time: Option<&RestoreTime>,
-    ) -> ObjectResult<Option<Version>> {
+    ) -> ObjectResult<Search> {
         let latest_version = latest.header.version;
         let is_selected = async |header: &RecordHeader| match (target, time) {
             _ if header.version > latest_version => Ok(false),
@@ -192,7 +210,8 @@ impl Client {
         };
         if is_selected(&latest.header).await? {
             let state = VersionState::from_headers(&latest.header, &latest.header);
-            return Ok(Some(Version { info: latest.clone(), state }));
+            let trimmed_before = latest.header.get_trimmed_before();
+            return Ok(Search::Found(Box::new(Version { info: latest.clone(), state, trimmed_before })));
         }
         let mut max_version = match target {
             RestoreTarget::Version(version) => version.clamp(1, latest_version),
@@ -205,13 +224,21 @@ impl Client {
             let min_version = max_version.saturating_sub(version_count).max(1);
             let range = HistoryRange { min_version, max_version };
             let read = self.records.get_versions(self.lab(), latest.key(), range, options);
-            for version in self.describe_history(Box::pin(read).await?) {
+            let history = Box::pin(read).await?;
+            let first_version = history.get_trimmed_before().unwrap_or(1);
+            for version in self.describe_history(history) {
                 if is_selected(&version.info.header).await? {
-                    return Ok(Some(version));
+                    return Ok(Search::Found(Box::new(version)));
                 }
             }
-            if min_version == 1 || matches!(target, RestoreTarget::Version(_)) {
-                return Ok(None);
+            match target {
+                RestoreTarget::Version(version) if (1..first_version).contains(&version) => {
+                    return Ok(Search::Trimmed(version));
+                }
+                RestoreTarget::Version(_) => return Ok(Search::NotFound),
+                _ if min_version > first_version => {}
+                _ if first_version > 1 => return Ok(Search::Trimmed(first_version - 1)),
+                _ => return Ok(Search::NotFound),
             }
             max_version = min_version - 1;
             version_count = version_count.saturating_mul(HISTORY_GROWTH_FACTOR);

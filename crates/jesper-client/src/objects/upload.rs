@@ -19,7 +19,7 @@ use jesper_types::{
 };
 
 pub use self::collector::{UncertainUploads, UploadReport};
-use self::completion::find_manifest;
+use self::completion::{find_manifest, list_request_ids};
 use super::cipher::RecordCipher;
 use super::manifest::ChunkKeys;
 use super::{Client, Metadata, ObjectError, ObjectResult, PutOptions, UploadId, Visibility};
@@ -91,9 +91,7 @@ impl Client {
     /// Lists this lab's upload markers for `namespace`, or for every namespace. Some can belong to ended uploads.
     pub async fn list_uploads(&self, namespace: Option<&str>) -> ObjectResult<Vec<PendingUpload>> {
         let range = match namespace {
-            Some(namespace) => {
-                KeyRange::prefix(Key::new(UPLOADS_NAMESPACE, format!("to/{namespace}/"))?.as_bytes())
-            }
+            Some(namespace) => build_marker_range(namespace)?,
             None => Key::get_namespace_range(UPLOADS_NAMESPACE),
         };
         let headers: Vec<_> = self.list_headers(self.lab(), range, u64::MAX, false).try_collect().await?;
@@ -108,6 +106,22 @@ impl Client {
             .buffered(MAX_HISTORY_READS_IN_FLIGHT)
             .try_filter_map(future::ok)
             .try_collect()
+            .await
+    }
+
+    /// Returns each request id whose link can still decide the outcome of an upload to `namespace`, with its key.
+    pub(crate) async fn list_manifest_ids(&self, namespace: &str) -> ObjectResult<Vec<(Key, RequestId)>> {
+        let list_ids = |header: RecordHeader| async move {
+            let page = self.read_saved_history(&header.key).await?;
+            let marker = page.records.iter().find_map(|link| Marker::from_header(&link.header));
+            let ids = list_request_ids(&page).into_iter();
+            Ok(Vec::from_iter(ids.filter_map(|id| Some((marker.as_ref()?.key.clone(), id)))))
+        };
+        self.list_headers(self.lab(), build_marker_range(namespace)?, u64::MAX, true)
+            .try_filter(|header| future::ready(header.version > OPEN_VERSION && !header.is_purge()))
+            .map_ok(list_ids)
+            .try_buffer_unordered(MAX_HISTORY_READS_IN_FLIGHT)
+            .try_concat()
             .await
     }
 
@@ -310,6 +324,10 @@ impl Marker {
     fn get_salt(&self) -> Option<Salt> {
         (self.visibility == Visibility::Private).then_some(self.id.0)
     }
+}
+
+fn build_marker_range(namespace: &str) -> ObjectResult<KeyRange> {
+    Ok(KeyRange::prefix(Key::new(UPLOADS_NAMESPACE, format!("to/{namespace}/"))?.as_bytes()))
 }
 
 /// As in a chunk key, the second segment is the namespace against which nodes check the writer's scope.

@@ -10,7 +10,8 @@ use super::{Consistency, Environment, ProvedPage, ReadOptions, RecordClient, rea
 use crate::{Error, Result, Verified, Violation};
 
 impl<E: Environment> RecordClient<E> {
-    /// Reads the headers of all links of `key` from the latest down to `min_version`, newest first.
+    /// Reads the headers of all links of `key` from the latest down to `min_version`, newest first. They end
+    /// earlier if the owner has trimmed that version: see [`ProvedPage::get_trimmed_before`].
     /// On a forked shard the result comes from one replica and has `is_stale` set.
     pub async fn get_history(
         &self,
@@ -80,7 +81,8 @@ impl<E: Environment> RecordClient<E> {
         if is_removed(&latest) { Ok(None) } else { Err(Violation::BrokenHistory.into()) }
     }
 
-    /// Reads the fresh history of `key` back to a link that is older than `timestamp`. It may lack lost writes.
+    /// Reads the fresh history of `key` back to a link that is older than `timestamp`, or to its trim point. It may
+    /// lack lost writes.
     pub(super) async fn read_history_since(
         &self,
         owner: LabId,
@@ -99,13 +101,16 @@ impl<E: Environment> RecordClient<E> {
         while let Some(oldest) = page.records.last().map(|link| &link.header)
             && oldest.timestamp >= timestamp
             && oldest.previous.is_some()
+            && !page.records[0].header.is_first_link(oldest)
         {
             chain.range.min_version = oldest.version.saturating_sub(4 * page.records.len() as u64);
             page.min_version = Some(chain.range.min_version);
             if !page.lacks_links() {
                 return Err(Violation::BrokenHistory.into());
             }
-            self.complete_chain(chain, &mut page, &[]).await?;
+            if self.complete_chain(chain, &mut page, &[]).await?.is_some() {
+                return Box::pin(self.read_history_since(owner, key, timestamp, deadline)).await;
+            }
         }
         Ok(page)
     }
@@ -147,7 +152,8 @@ impl<E: Environment> RecordClient<E> {
             let older = self.read_page(&read, self.compute_deadline()).await?;
             let [is_removed, was_removed] =
                 [&older, &*page].map(|page| page.records[0].header.is_removed(chain.range.min_version));
-            if chain.with_value && is_removed && !was_removed {
+            // Only a later trim lets a verified page end before a further link.
+            if older.records.len() <= 2 || chain.with_value && is_removed && !was_removed {
                 return Ok(Some(older.head.head.counter));
             }
             page.records.extend(older.records.into_iter().skip(2));

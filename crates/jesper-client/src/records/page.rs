@@ -25,7 +25,8 @@ pub struct ProvedPage {
     pub next_start: Option<Vec<u8>>,
     /// No quorum confirmed that `head` is current.
     pub is_stale: bool,
-    /// For a history: `records` holds every link of this version and of all later ones up to `max_version`.
+    /// For a history: `records` holds every link of this version and of all later ones up to `max_version`,
+    /// except those below [`Self::get_trimmed_before`].
     pub min_version: Option<u64>,
     /// Of the links above this version's original one, `records` may hold only a few. `u64::MAX` omits none.
     pub max_version: u64,
@@ -67,9 +68,14 @@ impl ProvedPage {
         self.get_latest().filter(|record| record.header.is_live)
     }
 
-    /// For a history: the link that wrote `version`.
+    /// For a history: the link that wrote `version`. `None` proves no absence of a trimmed version.
     pub fn find_version(&self, version: u64) -> Option<&Record> {
         self.records.iter().rfind(|record| record.header.version == version)
+    }
+
+    /// For a point read or history: the owner has trimmed the links of all versions below the result.
+    pub fn get_trimmed_before(&self) -> Option<u64> {
+        self.get_latest()?.header.get_trimmed_before()
     }
 
     /// Verifies `proof` and `records`. The caller has verified that `head` belongs to `shard`.
@@ -123,14 +129,22 @@ impl ProvedPage {
 
     /// Returns whether this is a history that has not reached `min_version`.
     pub(crate) fn lacks_links(&self) -> bool {
-        let range =
-            self.min_version.map(|min_version| HistoryRange { min_version, max_version: self.max_version });
-        range.zip(self.records.last()).is_some_and(|(range, last)| !range.is_last_link(&last.header))
+        self.lacks_links_up_to(self.max_version)
     }
 
-    /// For a history: returns whether it holds every link from the latest down to `min_version`.
+    /// Returns whether this page is a point read, or holds every link from the latest down to `min_version`.
     pub(crate) fn has_all_links(&self) -> bool {
-        self.list_consecutive_links().len() == self.records.len()
+        self.list_consecutive_links().len() == self.records.len() && !self.lacks_links_up_to(u64::MAX)
+    }
+
+    fn lacks_links_up_to(&self, max_version: u64) -> bool {
+        let (Some(min_version), Some(latest), Some(last)) =
+            (self.min_version, self.records.first(), self.records.last())
+        else {
+            return false;
+        };
+        !HistoryRange { min_version, max_version }.is_last_link(&latest.header, &last.header)
+            && (latest.header.trim_point.is_none() || is_enforced(Rule::ReachTrimPoint))
     }
 
     /// For a history: returns the last links, between which none is skipped.
@@ -149,8 +163,13 @@ impl ProvedPage {
     }
 }
 
-/// Verifies that `older` may follow `newer` in a history of `range`.
-fn verify_link(newer: &RecordHeader, older: &RecordHeader, range: HistoryRange) -> Result<(), Violation> {
+/// Verifies that `older` may follow `newer` in the history of `range` from `latest`.
+fn verify_link(
+    latest: &RecordHeader,
+    newer: &RecordHeader,
+    older: &RecordHeader,
+    range: HistoryRange,
+) -> Result<(), Violation> {
     let hash = older.compute_hash();
     let is_named = match newer.previous == Some(hash) {
         true => older.version.checked_add(u64::from(!newer.is_amendment)) == Some(newer.version),
@@ -160,8 +179,10 @@ fn verify_link(newer: &RecordHeader, older: &RecordHeader, range: HistoryRange) 
                 && range.allows_skip_to(older.version)
         }
     };
-    let is_valid =
-        is_named && !range.is_last_link(newer) && older.key == newer.key && older.counter < newer.counter;
+    let is_valid = is_named
+        && !range.is_last_link(latest, newer)
+        && older.key == newer.key
+        && older.counter < newer.counter;
     if is_valid { Ok(()) } else { Err(Violation::BrokenHistory) }
 }
 
@@ -195,18 +216,26 @@ fn verify_values(records: &[Record]) -> Result<(), Violation> {
 }
 
 fn verify_chain(records: &[Record], start: Option<LinkId>, range: HistoryRange) -> Result<(), Violation> {
+    let Some(Record { header: latest, .. }) = records.first() else {
+        return start.map_or(Ok(()), |_| Err(Violation::BrokenHistory));
+    };
     let records = match (start, records) {
         (None, _) => records,
+        (Some(start), [_])
+            if latest.trim_point.is_some_and(|point| start.chain_bytes <= point.chain_bytes) =>
+        {
+            records
+        }
         // A page with only the start would make no progress.
         (Some(start), [_, first, older @ ..])
             if first.header.compute_link_id() == start
-                && (!older.is_empty() || range.is_last_link(&first.header)) =>
+                && (!older.is_empty() || range.is_last_link(latest, &first.header)) =>
         {
             &records[1..]
         }
         (Some(_), _) => return Err(Violation::BrokenHistory),
     };
-    records.windows(2).try_for_each(|pair| verify_link(&pair[0].header, &pair[1].header, range))?;
+    records.windows(2).try_for_each(|pair| verify_link(latest, &pair[0].header, &pair[1].header, range))?;
     let hides_versions =
         |header: &RecordHeader| header.previous.is_none() && (header.version != 1 || header.is_amendment);
     if records.last().is_some_and(|record| hides_versions(&record.header)) {

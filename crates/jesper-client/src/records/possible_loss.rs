@@ -147,7 +147,7 @@ impl<E: Environment> RecordClient<E> {
         request: &WriteRequest,
         deadline: Timestamp,
     ) -> Result<()> {
-        if matches!(request.operation, Operation::Expire { .. }) {
+        if matches!(request.operation, Operation::Expire { .. } | Operation::Trim(_)) {
             return Err(self.create_loss_error(loss));
         }
         let is_write_once = matches!(request.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);

@@ -81,8 +81,8 @@ impl StateDirectory {
     /// for `lock_timeout`, as a suspended one can.
     pub async fn advance_watermark(
         self: &Arc<Self>,
-        lineage_ids: Vec<ShardId>,
-        lineage: Vec<Arc<Succession>>,
+        lineage_ids: &[ShardId],
+        get_lineage: impl FnOnce() -> Vec<Arc<Succession>>,
         head: Watermark,
         linked: Option<Watermark>,
         lock_timeout: Duration,
@@ -106,7 +106,8 @@ impl StateDirectory {
             }
             changes.changed().await.expect("the queue owns the sender");
         };
-        let directory = self.clone();
+        // These grow with the shard's age, so only the operation that writes a file copies them.
+        let (directory, lineage_ids, lineage) = (self.clone(), lineage_ids.to_vec(), get_lineage());
         let task = tokio::task::spawn_blocking(move || {
             let mut durable_head = None;
             let lock_shard = |shard: &ShardId| directory.lock_shard(shard, started_at, lock_timeout);

@@ -81,11 +81,10 @@ impl<E: Environment> RecordClient<E> {
         let mut watermarks = match &*self.watermarks {
             Watermarks::Volatile(watermarks) => watermarks.lock(),
             Watermarks::Durable(directory) => {
-                let lineage = self.get_lineage(&route.shard.id);
                 return directory
                     .advance_watermark(
-                        route.watermark_ids.clone(),
-                        lineage,
+                        &route.watermark_ids,
+                        || self.get_lineage(&route.shard.id),
                         head.clone(),
                         linked,
                         self.timeout,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use jesper_types::{
     CertifiedHead, Key, MAX_VALUE_BYTES, Member, MutationError, Operation, RECEIPTS_NAMESPACE, RecordCounter,
     RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard, Timestamp, check_metadata_size,
+    fault_injection::{Rule, is_enforced},
     get_required_receipt_count,
     wire::{Condition, Content, Refusal, WriteRequest},
 };
@@ -217,6 +218,15 @@ impl<E: Environment> RecordClient<E> {
             }
             return Ok(Ok(SavedWrite { header, shard, proof: SaveProof::History(Box::new(page)) }));
         }
+        if may_be_trimmed(request, &page, *searched_counter) && is_enforced(Rule::RefuseTrimmedRetry) {
+            let refusal = Refusal::OutcomeUnknown(
+                "the owner has trimmed the history that can hold request_id; check the clocks".into(),
+            );
+            return Err(Error::OutcomeUnknown(NodeOutcomes(vec![(
+                "this client".into(),
+                NodeOutcome::Refused(refusal),
+            )])));
+        }
         // A loss cannot disprove a write that remains, but it can cause a false conflict with the latest version.
         page.records.truncate(1);
         page.min_version = None;
@@ -241,6 +251,19 @@ impl<E: Environment> RecordClient<E> {
     }
 }
 
+/// Returns whether a trimmed link of `history` can have applied `request`, which no link up to `searched_counter` has.
+/// A cancellation changes no value, so it may apply again.
+fn may_be_trimmed(
+    request: &WriteRequest,
+    history: &ProvedPage,
+    searched_counter: Option<RecordCounter>,
+) -> bool {
+    let point = history.get_latest().and_then(|latest| latest.header.trim_point);
+    point.is_some_and(|point| point.timestamp >= request.request_id.created_at)
+        && history.records.last().map(|oldest| oldest.header.counter) > searched_counter
+        && !request.condition.is_cancellation(&request.operation)
+}
+
 /// Fewer than three replicas can certify a forced seal. The successor's first commit saves the write.
 pub(super) fn require_receipts(saved: SavedWrite) -> Result<SavedWrite, NodeOutcome> {
     if saved.list_receipt_replicas().len() < get_required_receipt_count() - 1 {
@@ -263,12 +286,13 @@ fn check_sizes(key: &Key, operation: &Operation) -> Result<(), MutationError> {
 
 /// Verifies that `header` is the result of `request`.
 fn require_match(request: &WriteRequest, header: &RecordHeader) -> Result<(), Violation> {
-    let is_amendment = matches!(request.operation, Operation::Expire { .. });
+    let is_amendment = matches!(request.operation, Operation::Expire { .. } | Operation::Trim(_));
     let has_effect = match &request.operation {
         Operation::Put { value, metadata } => {
             header.is_live && header.metadata == *metadata && header.matches_value(value)
         }
         Operation::Delete => !header.is_live,
+        Operation::Trim(point) => header.trim_point == Some(*point),
         Operation::Purge => !header.is_live && header.retained_bytes == 0,
         Operation::Expire { versions, .. } => {
             versions.iter().all(|range| header.is_removed(range.first) && header.is_removed(range.last))

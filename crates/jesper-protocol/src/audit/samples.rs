@@ -90,8 +90,7 @@ fn read_retained_headers(context: &Context, shard: &ShardId, samples: Vec<Sample
         };
         let depth = depth.resolve_depth(&latest.header);
         let removed = latest.header.clone();
-        let chain =
-            std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
+        let chain = context.ledger.iterate_links(latest);
         // Any number of amendments can precede the link that stores their value, so a sample names that link.
         let mut candidates =
             chain.skip(depth as usize).take(MAX_SAMPLE_DEPTH as usize).map(|stored| stored.header);
@@ -175,8 +174,12 @@ pub fn find_retained_record(
     address: &RecordAddress,
 ) -> Option<StoredRecord> {
     let latest = context.ledger.find_record(shard, &address.key).ok()??;
-    let (is_reached, mut budget_bytes) =
-        (|link: &StoredRecord| link.header.counter <= address.counter, MAX_LOOKUP_BYTES);
+    let (is_reached, mut budget_bytes) = (
+        |link: &StoredRecord| {
+            link.header.counter <= address.counter || latest.header.is_first_link(&link.header)
+        },
+        MAX_LOOKUP_BYTES,
+    );
     let stored =
         context.ledger.find_link_within(Some(latest.location()), &mut budget_bytes, is_reached).ok()??;
     let RecordHeader { counter, is_live, version, .. } = stored.header;

@@ -55,19 +55,29 @@ fn read_history(
     let latest = ledger.read_record(latest)?;
     let mut records = Vec::from_iter(start.map(|_| Record { header: latest.header.clone(), value: None }));
     let mut next = match start {
+        Some(start)
+            if latest.header.trim_point.is_some_and(|point| start.chain_bytes <= point.chain_bytes) =>
+        {
+            None
+        }
         Some(start) => ledger
             .seek_link(shard_id, &latest, |link| link.chain_bytes > start.chain_bytes)?
             .filter(|link| link.header.compute_link_id() == start),
         None => Some(latest.clone()),
     };
-    if let Some(first) = next.as_ref().filter(|first| !first.header.skip_hashes.is_empty()) {
+    if let Some(first) = next.as_ref().filter(|first| {
+        !first.header.skip_hashes.is_empty() && !range.is_last_link(&latest.header, &first.header)
+    }) {
         // This adds the skip targets that the chain index lacks.
         ledger.seek_link(shard_id, first, |link| link.version > range.max_version.max(range.min_version))?;
     }
     while let Some(link) = next {
-        let is_last = range.is_last_link(&link.header);
-        let has_value =
-            is_last && with_value && link.header.is_live && !latest.header.is_removed(link.header.version);
+        let is_last = range.is_last_link(&latest.header, &link.header);
+        let has_value = is_last
+            && with_value
+            && link.header.version <= range.min_version
+            && link.header.is_live
+            && !latest.header.is_removed(link.header.version);
         let value = has_value.then(|| ledger.read_value(&link).ok()).flatten();
         let has_next = !is_last && records.len() + 1 < MAX_PAGE_ENTRIES as usize;
         let location = has_next.then(|| ledger.find_next_proof_link(shard_id, &link, range)).flatten();

@@ -78,7 +78,7 @@ impl LocalShard {
             )));
         }
         Err(Refusal::QuotaExceeded(format!(
-            "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge values (record headers stay) or earn the next tier"
+            "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge values, set a retention period or earn the next tier"
         )))
     }
 

@@ -3,7 +3,11 @@
 
 use foldhash::{HashMap, HashSet};
 use jesper_store::{ReadError, StoredRecord};
-use jesper_types::{Key, RecordCounter, RecordHeader, RequestId, ShardId, Timestamp, wire::Response};
+use jesper_types::{
+    Key, RecordCounter, RecordHeader, RequestId, ShardId, Timestamp, TrimPoint,
+    fault_injection::{Rule, is_enforced},
+    wire::Response,
+};
 
 use crate::{SECOND, context::Context};
 
@@ -29,8 +33,11 @@ struct ChainCursor {
     versions: HashMap<RequestId, u64>,
     latest_counter: RecordCounter,
     next: Option<StoredRecord>,
-    /// The timestamp and counter of the oldest link that was read, if this index omits its predecessors.
+    /// The timestamp and counter of the oldest link that was read, if this index omits its predecessors. If those
+    /// are trimmed, the timestamp is that of the newest one.
     truncated_at: Option<(Timestamp, RecordCounter)>,
+    /// A later trim frees links that the cursor refers to.
+    trim_point: Option<TrimPoint>,
     is_used: bool,
 }
 
@@ -69,16 +76,21 @@ impl ChainSearch {
         id: RequestId,
         searched_counter: Option<RecordCounter>,
     ) -> Result<Option<Response>, ReadError> {
-        let (latest_counter, version) = (latest.header.counter, latest.header.version);
-        let cursor = self.0.entry(latest.header.key.clone()).or_insert_with(|| ChainCursor {
+        let header = latest.header.clone();
+        let RecordHeader { counter: latest_counter, version, trim_point, .. } = header;
+        if self.0.get(&header.key).is_some_and(|cursor| cursor.trim_point != trim_point) {
+            self.0.remove(&header.key);
+        }
+        let cursor = self.0.entry(header.key.clone()).or_insert_with(|| ChainCursor {
             versions: HashMap::default(),
             latest_counter,
             next: Some(latest.clone()),
             truncated_at: None,
+            trim_point,
             is_used: true,
         });
         let read_previous = |stored: &StoredRecord| {
-            stored.previous.map(|location| context.ledger.read_record(location)).transpose()
+            stored.get_previous(&header).map(|location| context.ledger.read_record(location)).transpose()
         };
         let mut link = Some(latest);
         while let Some(stored) = link.filter(|stored| stored.header.counter > cursor.latest_counter) {
@@ -90,7 +102,10 @@ impl ChainSearch {
             cursor.next.as_ref().filter(|stored| stored.header.timestamp >= id.created_at)
         {
             cursor.versions.entry(stored.header.request_id).or_insert(stored.header.version);
-            if stored.previous.is_none() && stored.header.previous.is_some() {
+            if let Some(point) = trim_point.filter(|_| header.is_first_link(&stored.header)) {
+                cursor.truncated_at = Some((point.timestamp, stored.header.counter))
+                    .filter(|_| is_enforced(Rule::ReportTrimmedLinks));
+            } else if stored.previous.is_none() && stored.header.previous.is_some() {
                 cursor.truncated_at = Some((stored.header.timestamp, stored.header.counter));
             }
             cursor.next = read_previous(stored)?;
@@ -98,7 +113,7 @@ impl ChainSearch {
         if let Some(&version) = cursor.versions.get(&id) {
             return Ok(Some(Response::AlreadyApplied { version }));
         }
-        // The client checks a conflict against the replicas' complete chains, and then repeats the request.
+        // The client checks a conflict against the replicas' chains, and may then repeat the request.
         let may_be_omitted = cursor.truncated_at.is_some_and(|(timestamp, counter)| {
             timestamp >= id.created_at && Some(counter) > searched_counter
         });
@@ -118,7 +133,7 @@ pub(super) fn answer_retry_after_read_error(
     let conflict = Some(Response::Conflict { version: latest.version });
     let Some(searched_counter) = searched_counter else { return conflict };
     let stored = context.ledger.find_record(shard_id, &latest.key).ok().flatten();
-    let links = std::iter::successors(stored, |link| context.ledger.read_record(link.previous?).ok());
+    let links = stored.into_iter().flat_map(|stored| context.ledger.iterate_links(stored));
     for header in std::iter::once(latest.clone()).chain(links.skip(1).map(|link| link.header)) {
         if header.request_id == id {
             return Some(Response::AlreadyApplied { version: header.version });

@@ -91,9 +91,7 @@ pub(super) fn list_stored_links(
     shard: &ShardId,
     key: &Key,
 ) -> impl Iterator<Item = StoredRecord> {
-    std::iter::successors(ledger.find_record(shard, key).ok().flatten(), |link| {
-        ledger.read_record(link.previous?).ok()
-    })
+    ledger.find_record(shard, key).ok().flatten().into_iter().flat_map(|latest| ledger.iterate_links(latest))
 }
 
 /// Returns whether `link` has its value, or needs none because of the key's `latest` header.

@@ -84,7 +84,7 @@ fn check_link(history: &[Call], link: &RecordHeader, previous: Option<&RecordHea
     let has_requested_effect = match &write.operation {
         Operation::Put { value, .. } => link.is_live && link.matches_value(value),
         Operation::Delete | Operation::Purge => !link.is_live,
-        Operation::Expire { .. } => link.is_amendment,
+        Operation::Expire { .. } | Operation::Trim(_) => link.is_amendment,
     };
     ensure!(
         write.key == *key && has_requested_effect,

@@ -39,13 +39,13 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     remove_short_manifests_far_above_quota after set_small_quota,
 ];
 
-const YEAR: i64 = 365 * 86_400 * SECOND as i64;
+pub(super) const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 /// Longer than the time for which the marker of a closed or aborted upload stays.
 const MARKER_EXPIRY_DELAY: u64 = 660 * SECOND;
 const FAULT_PHASE_COUNT: usize = 8;
 const FAULTS_PER_PHASE: usize = 4;
 
-type Model = Arc<Mutex<RetentionModel>>;
+pub(super) type Model = Arc<Mutex<RetentionModel>>;
 
 /// Selects the pool and faults of the seed, except for threats under which the owner's data has no guarantee.
 pub fn select_random_faults(config: &mut Config) {
@@ -376,7 +376,7 @@ async fn save_short_manifest(client: Client, key: Key, size: usize) -> ObjectRes
 }
 
 impl Simulation {
-    fn apply_retention(&mut self) -> CheckResult<ObjectResult<RetentionReport>> {
+    pub(super) fn apply_retention(&mut self) -> CheckResult<ObjectResult<RetentionReport>> {
         let task = self.spawn_task(async |client| {
             client.apply_retention(&client.list_retention_namespaces().await?[0]).await
         })?;
@@ -401,7 +401,7 @@ impl Simulation {
         self.run_operation(&model, Workload::create_namespace).map(|()| model)
     }
 
-    fn run_operation<T: Send + 'static, F>(
+    pub(super) fn run_operation<T: Send + 'static, F>(
         &mut self,
         model: &Model,
         operation: fn(Workload) -> F,
@@ -429,7 +429,7 @@ impl Simulation {
     }
 
     /// Sets the wall clock offset of every node and client, and of the clients that are added later.
-    fn set_clock_offsets(&mut self, select_offset: impl Fn(&mut Self) -> i64) {
+    pub(super) fn set_clock_offsets(&mut self, select_offset: impl Fn(&mut Self) -> i64) {
         for index in 0..self.nodes.len() {
             self.nodes[index].clock_offset = select_offset(self);
             self.wake_node(index, self.scheduler.now);
@@ -442,14 +442,14 @@ impl Simulation {
     }
 
     /// Runs the collectors once, and checks that every retained value is readable.
-    fn check_retained_values(&mut self, model: &Model) -> CheckResult {
+    pub(super) fn check_retained_values(&mut self, model: &Model) -> CheckResult {
         self.run_operation(model, Workload::collect_garbage)?;
         self.run_operation(model, Workload::read_values)?;
         model.lock().check_removals()
     }
 
     /// Runs the collectors until no garbage remains, for at most `timeout`.
-    fn require_collection(&mut self, model: &Model, timeout: u64) -> CheckResult {
+    pub(super) fn require_collection(&mut self, model: &Model, timeout: u64) -> CheckResult {
         self.wait_until(2 * SECOND, timeout, |simulation| {
             simulation.check_retained_values(model)?;
             simulation.run_operation(model, Workload::find_garbage)

@@ -97,6 +97,23 @@ fn collectors_keep_every_retained_value_under_random_faults() {
 }
 
 #[test]
+fn trims_under_random_faults_violate_no_property() {
+    let scenario = SCENARIOS.iter().find(|scenario| scenario.name == "trim_under_random_faults").unwrap();
+    let run_scenario = |seed| {
+        scenario.run(seed, Options::default()).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    };
+    let runs: Vec<_> = (1..=SEED_COUNT / 20).into_par_iter().map(run_scenario).collect();
+    assert!(runs.iter().any(|statistics| statistics.get_count("versions trimmed during faults") > 0));
+}
+
+#[test]
+fn fork_below_trim_point_needs_the_comparison_of_heads() {
+    let options = Options { disabled_rule: Some(Rule::CompareHeads), ..Options::default() };
+    let violation = find_violation(Some("fork_below_trim_point"), 0, options);
+    assert_eq!(violation.map(|violation| violation.property), Some(Property::ForkEvidence));
+}
+
+#[test]
 fn seed_determines_the_run() {
     for seed in 0..5 {
         assert_eq!(run_seed(seed, Options::default()), run_seed(seed, Options::default()), "seed {seed}");
@@ -175,6 +192,17 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::AgeQuorum => (Some("report_false_ages"), Property::Retention),
         Rule::AdoptAges => (Some("replace_all_nodes_within_retention_period"), Property::Convergence),
         Rule::CancelManifest => (Some("deliver_manifest_after_collection"), Property::Retention),
+        Rule::TrimOnlyRemovedVersions => (Some("trim_retained_versions"), Property::Retention),
+        Rule::VerifyTrimPoint => (Some("trim_with_false_point"), Property::Authenticity),
+        Rule::KeepReservedHistory => (Some("trim_history_of_job_file"), Property::Authenticity),
+        Rule::ReportTrimmedLinks | Rule::RefuseTrimmedRetry => {
+            (Some("retry_trimmed_request"), Property::Authenticity)
+        }
+        Rule::ReachTrimPoint => (Some("read_trimmed_history"), Property::CompleteRanges),
+        Rule::ReportTrimmedVersion => (Some("read_trimmed_history"), Property::Linearizability),
+        Rule::RefuseTrimmedRestoration => (Some("restore_to_trimmed_time"), Property::Retention),
+        Rule::KeepManifestLinks => (Some("repeat_completion_after_trim"), Property::Retention),
+        Rule::PurgeChunksBeforeTrim => (Some("trim_after_interrupted_expiry"), Property::Convergence),
         Rule::ValidateBranch => (None, Property::Durability),
         Rule::ApproveSeal => (None, Property::Authenticity),
         Rule::PlaceForcedSeal => (Some("force_seal_with_three_own_keys"), Property::Authenticity),

@@ -136,7 +136,7 @@ impl Ledger {
                 if !link.header.is_amendment && !latest.header.is_removed(link.header.version) {
                     locations.push(link.location());
                 }
-                next = link.previous.map(&load_record).transpose()?.flatten();
+                next = link.get_previous(&latest.header).map(&load_record).transpose()?.flatten();
             }
         }
         Ok(locations)

@@ -45,7 +45,7 @@ pub struct StoreStatistics {
     pub replay_bytes: u64,
     /// The memory that all tree versions use.
     pub index_bytes: u64,
-    /// Purges, expiries and dropped shards whose records are not yet freed.
+    /// Purges, expiries, trims and dropped shards whose records are not yet freed.
     pub queued_release_count: u64,
     pub checkpoint_count: u64,
     pub compaction_count: u64,

@@ -1,7 +1,8 @@
 //! The locations of the skip targets of one shard's long version chains, about one per 230 links.
 //!
 //! It is only a cache: a walk without it is slower, and adds what it passes. But every entry must be a link of the
-//! key's current chain, so whatever drops or replaces links also removes their entries.
+//! key's current chain, so whatever drops or replaces links also removes their entries. Those of trimmed links can stay
+//! for longer, because no walk looks for a trimmed version.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -53,6 +54,12 @@ impl ChainIndex {
 
     pub fn remove_chain(&mut self, key: &Key) {
         self.0.get_mut().remove(key);
+    }
+
+    pub fn trim_chain(&mut self, key: &Key, first_version: u64) {
+        let mut links = self.list_links(key);
+        links.retain(|link| link.version >= first_version);
+        self.replace_chains([(key.clone(), links)].into());
     }
 
     pub fn list_links(&self, key: &Key) -> Vec<IndexedLink> {

@@ -30,6 +30,12 @@ impl Ledger {
         self.log.config().step_bytes as u64
     }
 
+    /// Lists the links from `latest` down to the first one that is not trimmed, or to one that is unreadable.
+    pub fn iterate_links(&self, latest: StoredRecord) -> impl Iterator<Item = StoredRecord> {
+        let header = latest.header.clone();
+        std::iter::successors(Some(latest), move |link| self.read_record(link.get_previous(&header)?).ok())
+    }
+
     /// Returns the newest link of the chain from `next` that satisfies `is_match`, and deducts the links read from
     /// `budget_bytes`.
     pub fn find_link_within(

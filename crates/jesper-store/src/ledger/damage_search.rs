@@ -87,10 +87,18 @@ impl DamageSearch {
 
     /// Call it when the shard's chains may be about to be freed.
     pub fn forget_shard(&mut self, shard_id: &ShardId) {
-        self.reported_links.get_mut().retain(|link| link.shard_id != *shard_id);
-        for links in [&mut self.walks, &mut self.damaged_links] {
-            links.retain(|link| link.shard_id != *shard_id);
-        }
+        self.retain_links(|link| link.shard_id != *shard_id);
+    }
+
+    /// Call it when links of `key` are about to be freed. No other replica could supply those.
+    pub fn forget_key(&mut self, key: &Key) {
+        self.retain_links(|link| link.key != *key);
+    }
+
+    fn retain_links(&mut self, is_kept: impl Fn(&ChainLink) -> bool) {
+        self.reported_links.get_mut().retain(&is_kept);
+        self.walks.retain(&is_kept);
+        self.damaged_links.retain(&is_kept);
     }
 }
 
@@ -162,10 +170,14 @@ impl Ledger {
     }
 
     fn check_link(&mut self, link: ChainLink) -> Result<(), StoreError> {
-        let stored = match self.read_record_entry(link.location) {
-            Ok(stored) => Some(stored),
-            Err(StoreError::Damaged(_)) => None,
-            Err(error) => {
+        let read_link = |location| match self.read_record_entry(location) {
+            Err(StoreError::Damaged(_)) => Ok(None),
+            result => result.map(Some),
+        };
+        let latest_location = self.locate_settled_record(&link.shard_id, link.key.as_bytes());
+        let (stored, latest) = match (read_link(link.location), latest_location.map_or(Ok(None), read_link)) {
+            (Ok(stored), Ok(latest)) => (stored, latest),
+            (Err(error), _) | (_, Err(error)) => {
                 self.note_damage(&error);
                 self.damage_search.walks.push_front(link);
                 return Err(error);
@@ -180,7 +192,9 @@ impl Ledger {
             self.background.needs_checkpoint = true;
             self.damage_search.damaged_links.push_front(link.clone());
         }
-        let next = stored.and_then(|stored| stored.header.previous.zip(stored.previous));
+        let next = stored
+            .zip(latest)
+            .and_then(|(stored, latest)| stored.header.previous.zip(stored.get_previous(&latest.header)));
         self.damage_search.walks.extend(next.map(|(hash, location)| ChainLink { hash, location, ..link }));
         Ok(())
     }

@@ -7,7 +7,7 @@ use jesper_tree::Root;
 use jesper_tree::log::MerkleLog;
 use jesper_types::{
     Counter, Head, HeadKind, Key, PublicKey, RecordCounter, RecordHeader, RequestId, ShardId, Signature,
-    Signed, Term, VersionRange,
+    Signed, Term, TrimPoint, VersionRange,
 };
 
 use super::recovery::DamagedShards;
@@ -20,6 +20,7 @@ const IS_LIVE: u8 = 1;
 const IS_AMENDMENT: u8 = 2;
 const HAS_PREVIOUS: u8 = 4;
 const HAS_SKIP_HASHES: u8 = 8;
+const HAS_TRIM_POINT: u8 = 16;
 
 /// `links` are the locations of the predecessor and of the value.
 pub(super) fn encode_record(
@@ -34,7 +35,8 @@ pub(super) fn encode_record(
         u8::from(header.is_live) * IS_LIVE
             + u8::from(header.is_amendment) * IS_AMENDMENT
             + u8::from(header.previous.is_some()) * HAS_PREVIOUS
-            + u8::from(!header.skip_hashes.is_empty()) * HAS_SKIP_HASHES,
+            + u8::from(!header.skip_hashes.is_empty()) * HAS_SKIP_HASHES
+            + u8::from(header.trim_point.is_some()) * HAS_TRIM_POINT,
     );
     append_bytes(buffer, header.key.as_bytes());
     append_bytes(buffer, &header.metadata);
@@ -48,6 +50,9 @@ pub(super) fn encode_record(
     header.removed.iter().for_each(|range| append_integers(buffer, [range.first, range.last]));
     if !header.skip_hashes.is_empty() {
         append_bytes(buffer, header.skip_hashes.as_flattened());
+    }
+    if let Some(TrimPoint { first_version, chain_bytes, timestamp }) = header.trim_point {
+        append_integers(buffer, [first_version, chain_bytes, header.timestamp.wrapping_sub(timestamp)]);
     }
 }
 
@@ -86,6 +91,13 @@ pub(super) fn decode_record(location: RecordLocation, payload: &[u8]) -> Option<
         skip_hashes: match flags & HAS_SKIP_HASHES {
             0 => Vec::new(),
             _ => reader.read_bytes()?.as_chunks().0.to_vec(),
+        },
+        trim_point: match flags & HAS_TRIM_POINT {
+            0 => None,
+            _ => {
+                let [first_version, chain_bytes, age] = reader.read_integers()?;
+                Some(TrimPoint { first_version, chain_bytes, timestamp: timestamp.wrapping_sub(age) })
+            }
         },
     };
     let extent = location..location + (FRAME_HEADER_BYTES + payload.len()) as u64;

@@ -134,10 +134,12 @@ impl TransferScope {
         link.counter.commit.sequence < self.lost_value_end
     }
 
-    /// An index needs links only to recognize retries. Its chain ends with the first link that is too
-    /// old for that, which proves that no younger one was withheld.
-    pub fn omits_predecessors(&self, link: &RecordHeader) -> bool {
-        !self.with_values && link.timestamp < self.head_timestamp.saturating_sub(REQUEST_ID_RETENTION_US)
+    /// A chain ends where `latest` has trimmed it. An index needs links only to recognize retries, so its chain ends
+    /// with the first link that is too old for that, which proves that no younger one was withheld.
+    pub fn omits_predecessors(&self, latest: &RecordHeader, link: &RecordHeader) -> bool {
+        latest.is_first_link(link)
+            || !self.with_values
+                && link.timestamp < self.head_timestamp.saturating_sub(REQUEST_ID_RETENTION_US)
     }
 }
 
@@ -269,7 +271,8 @@ impl Ledger {
             }
         }
         let latest = export.chain.take().map(|(latest, _)| latest);
-        if let Some(next) = link.previous.filter(|_| !export.scope.omits_predecessors(&link.header)) {
+        let is_last = export.scope.omits_predecessors(latest.as_ref().unwrap_or(&link.header), &link.header);
+        if let Some(next) = link.previous.filter(|_| !is_last) {
             export.chain = Some((latest.unwrap_or_else(|| link.header.clone()), next));
         }
         Ok(Some(TransferItem::Link(Record { header: link.header, value })))

@@ -16,7 +16,9 @@ use super::chain_index::{IndexedChains, IndexedLink};
 use super::event::Event;
 use super::export::{TransferScope, is_lost_value};
 use super::head_log::HeadLog;
-use super::link_validation::{LinkSummary, check_fields, validate_link, validate_predecessor};
+use super::link_validation::{
+    LinkSummary, check_fields, validate_first_link, validate_link, validate_predecessor,
+};
 use super::record::{append_record, append_value, create_leaf};
 use super::release::{Release, ReleaseWork, RemovedVersions};
 use super::shard::{ShardState, set_last_head};
@@ -227,7 +229,6 @@ impl Ledger {
     pub(super) fn apply_import(&mut self, shard_id: &ShardId, imported: ImportedState) {
         self.apply_truncation(shard_id, 0);
         self.damage_search.forget_shard(shard_id);
-        // Only the import of an index can replace a chain.
         self.scrubber.forget_erased_chain(shard_id);
         let sequence = imported.target.head.counter.sequence;
         let releases =
@@ -337,9 +338,10 @@ impl Ledger {
         chain.last_link.iter().try_for_each(|newer| validate_predecessor(newer, &header))?;
         chain.value_bytes += value.as_ref().map_or(0, |value| value.len() as u64);
         check_fields([("retained_bytes", chain.value_bytes <= chain.latest.retained_bytes)])?;
+        validate_first_link(&chain.latest, &header)?;
         let summary = LinkSummary::new(&header);
         let is_connected = header.previous == chain.base_leaf.map(|leaf| leaf.digest);
-        let is_complete = is_connected || import.scope.omits_predecessors(&header);
+        let is_complete = is_connected || import.scope.omits_predecessors(&chain.latest, &header);
         chain.next_digest = header.previous;
         chain.has_purge |= header.is_purge();
         let held_value =
@@ -372,6 +374,7 @@ impl Ledger {
                     };
                     import.imported.releases.push(ReleaseWork::Values { next, versions, is_purge: true });
                 }
+                import.imported.releases.extend(ReleaseWork::from_trim(next, &base, &chain.latest));
             }
             None => {}
         }
@@ -383,12 +386,13 @@ impl Ledger {
 
     /// Notes the index entries of the completed `chain`, which continues the held links up to `base_chain_bytes`.
     fn index_chain(&self, shard_id: &ShardId, import: &mut Import, chain: Chain, base_chain_bytes: u64) {
+        let first_version = chain.latest.get_first_version();
         let RecordHeader { key, chain_bytes, .. } = chain.latest;
         if chain_bytes >= MIN_SKIP_BYTES {
             let held_links = import.indexed_chains.remove(&key);
             let mut links =
                 held_links.unwrap_or_else(|| self.state.shards[shard_id].chain_index.list_links(&key));
-            links.retain(|link| link.chain_bytes <= base_chain_bytes);
+            links.retain(|link| link.chain_bytes <= base_chain_bytes && link.version >= first_version);
             links.extend(chain.indexed_links.into_iter().rev());
             import.indexed_chains.insert(key, links);
         }

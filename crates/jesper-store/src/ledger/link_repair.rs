@@ -44,7 +44,8 @@ impl Ledger {
                 let value = has_value.then(|| self.read_value(&link)).transpose()?;
                 let byte_count =
                     link.header.count_link_bytes() + value.as_ref().map_or(0, |value| value.len() as u64);
-                (next, budget_bytes) = (link.previous, budget_bytes.saturating_sub(byte_count));
+                (next, budget_bytes) =
+                    (link.get_previous(&latest.header), budget_bytes.saturating_sub(byte_count));
                 Ok(is_requested.then_some(Record { header: link.header, value }))
             });
             match result {
@@ -88,7 +89,8 @@ impl Ledger {
         }
         // A release stops at a corrupt link.
         if !latest.removed.is_empty() {
-            let versions = RemovedVersions::from_header(&latest);
+            let mut versions = RemovedVersions::from_header(&latest);
+            versions.omit_trimmed(&latest);
             let work = ReleaseWork::Values { next: damaged.location, versions, is_purge: true };
             self.state.releases.push_back(Release {
                 shard_id: *shard_id,
@@ -169,7 +171,7 @@ impl Ledger {
             if !is_useful || next_hash != Some(header.compute_hash()) {
                 break;
             }
-            next_hash = header.previous.filter(|_| !scope.omits_predecessors(&header));
+            next_hash = header.previous.filter(|_| !scope.omits_predecessors(latest, &header));
             verified.push((header, value));
         }
         if verified.is_empty()

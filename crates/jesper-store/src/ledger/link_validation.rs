@@ -2,7 +2,7 @@
 //! depend on them. An import checks them, because a tree root authenticates any header that its signer chose.
 
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::{Hash, MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader, check_metadata_size};
+use jesper_types::{Hash, MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader, TrimPoint, check_metadata_size};
 
 use crate::ImportError;
 
@@ -23,9 +23,19 @@ pub(super) fn validate_link(
         ("value_size", header.value_size as usize <= MAX_VALUE_BYTES),
         ("metadata", check_metadata_size(&header.key, &header.metadata).is_ok()),
         ("removed", has_valid_ranges),
+        ("trim_point", header.trim_point.is_none_or(|point| header.allows_trim_point(&point))),
         ("skip_hashes", header.skip_hashes.is_empty() || header.previous.is_some()),
         ("chain_bytes", header.chain_bytes >= header.count_link_bytes()),
     ])
+}
+
+/// Checks that the trim point of `latest` frees no more of the charge than the links before `link` had.
+pub(super) fn validate_first_link(latest: &RecordHeader, link: &RecordHeader) -> Result<(), ImportError> {
+    let point = latest.trim_point.filter(|_| latest.is_first_link(link));
+    check_fields([(
+        "trim_point",
+        point.is_none_or(|point| point.chain_bytes == link.get_previous_chain_bytes()),
+    )])
 }
 
 /// Checks that `older` can be the predecessor of `newer`.
@@ -35,6 +45,11 @@ pub(super) fn validate_predecessor(newer: &LinkSummary, older: &RecordHeader) ->
         ("counter", (older.counter.commit.sequence, older.counter.index) < newer.position),
         ("version", older.version == newer.previous_version),
         ("chain_bytes", older.chain_bytes == newer.previous_chain_bytes),
+        (
+            "trim_point",
+            newer.trim_point == older.trim_point
+                || newer.trim_point.is_some_and(|point| point.follows(older.trim_point)),
+        ),
         ("skip_hashes", is_legacy || newer.skip_hashes == older.derive_skip_hashes(newer.previous_hash)),
     ])
 }
@@ -47,6 +62,7 @@ pub(super) struct LinkSummary {
     pub previous_chain_bytes: u64,
     previous_hash: Hash,
     skip_hashes: Vec<Hash>,
+    trim_point: Option<TrimPoint>,
 }
 
 impl LinkSummary {
@@ -58,6 +74,7 @@ impl LinkSummary {
             previous_chain_bytes: header.get_previous_chain_bytes(),
             previous_hash: header.previous.unwrap_or_default(),
             skip_hashes: header.skip_hashes.clone(),
+            trim_point: header.trim_point,
         }
     }
 }

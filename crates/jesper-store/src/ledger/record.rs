@@ -23,7 +23,8 @@ pub type RecordLocation = u64;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredRecord {
     pub header: RecordHeader,
-    /// `None` for a key's first link, and where the imported chain of an index-only shard ends.
+    /// `None` for a key's first link, and where the imported chain of an index-only shard ends. It may be
+    /// freed if the key's latest header has trimmed it: see [`Self::get_previous`].
     pub previous: Option<RecordLocation>,
     /// `None` for an empty value, an amendment, and a value that was never stored here.
     pub(super) value_location: Option<u64>,
@@ -33,6 +34,11 @@ pub struct StoredRecord {
 impl StoredRecord {
     pub fn location(&self) -> RecordLocation {
         self.extent.start
+    }
+
+    /// Returns the location of the predecessor, unless the key's `latest` header has trimmed it.
+    pub fn get_previous(&self, latest: &RecordHeader) -> Option<RecordLocation> {
+        self.previous.filter(|_| !latest.is_first_link(&self.header))
     }
 
     pub(super) fn get_value_extent(&self) -> Option<Extent> {

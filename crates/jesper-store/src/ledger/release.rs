@@ -3,6 +3,10 @@
 //! Progress is not logged. A checkpoint stores the queue, and recovery repeats the later work, which
 //! is harmless. Work runs in queue order, so nothing walks a chain that has already been freed. Only work that
 //! frees no record passes a release whose next link is unreadable.
+//!
+//! A trim's work frees the links below its point, so all later work stops there.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::{KeyRange, Root};
@@ -25,7 +29,7 @@ pub(super) struct Release {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum ReleaseWork {
-    /// The values that the purge or expiry at this location removed.
+    /// The values that the purge or expiry at this location removed, or the links that the trim there did.
     Removal(RecordLocation),
     /// The values of `versions` in the chain from `next`.
     Values { next: RecordLocation, versions: RemovedVersions, is_purge: bool },
@@ -38,11 +42,20 @@ pub(super) enum ReleaseWork {
     },
     /// All values of the chains from these locations, which are erased as by a purge.
     ChainValues(Vec<RecordLocation>),
+    /// The records and values of `versions`, with their amendments, in the chain from `next`.
+    Links { next: RecordLocation, versions: Range<u64> },
+}
+
+enum Progress {
+    Finished,
+    Unfinished,
+    /// The work has handed one chain to this other work, which runs first.
+    Delegated(ReleaseWork),
 }
 
 /// Sorted, disjoint ranges of one key's versions.
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(super) struct RemovedVersions(Vec<std::ops::Range<u64>>);
+pub(super) struct RemovedVersions(Vec<Range<u64>>);
 
 impl RemovedVersions {
     /// Returns the versions that `later` lists as removed and `earlier` does not.
@@ -56,6 +69,14 @@ impl RemovedVersions {
 
     pub fn from_header(header: &RecordHeader) -> Self {
         Self(header.removed.iter().map(|range| range.first.max(1)..range.last.saturating_add(1)).collect())
+    }
+
+    /// Omits the versions that `header` has trimmed.
+    pub fn omit_trimmed(&mut self, header: &RecordHeader) {
+        if let Some(first_version) = header.get_trimmed_before() {
+            self.0.retain(|range| range.end > first_version);
+            self.0.iter_mut().for_each(|range| range.start = range.start.max(first_version));
+        }
     }
 
     /// Returns whether `link` stored the value of one of the versions.
@@ -87,10 +108,22 @@ impl RemovedVersions {
     }
 }
 
+impl Progress {
+    fn from_is_finished(is_finished: bool) -> Self {
+        if is_finished { Self::Finished } else { Self::Unfinished }
+    }
+}
+
 impl ReleaseWork {
     /// Returns the work that frees the chain from `location`. It erases the values, which no purge would find later.
     pub fn discard_chain(location: RecordLocation) -> [Self; 2] {
         [Self::erase_values(location), Self::Chains(vec![location])]
+    }
+
+    /// Returns the work that frees what `later` has trimmed in the chain of `earlier`, which is at `location`.
+    pub fn from_trim(location: RecordLocation, earlier: &RecordHeader, later: &RecordHeader) -> Option<Self> {
+        let versions = earlier.get_first_version()..later.get_first_version();
+        (!versions.is_empty()).then_some(Self::Links { next: location, versions })
     }
 
     /// Returns the work that erases all values of the chain from `location`.
@@ -100,7 +133,7 @@ impl ReleaseWork {
 
     fn get_next_location(&self) -> Option<RecordLocation> {
         match self {
-            Self::Removal(next) | Self::Values { next, .. } => Some(*next),
+            Self::Removal(next) | Self::Values { next, .. } | Self::Links { next, .. } => Some(*next),
             Self::Chains(locations) | Self::ChainValues(locations) => locations.last().copied(),
             Self::Tree { .. } => None,
         }
@@ -116,7 +149,7 @@ impl ReleaseWork {
     }
 
     fn frees_records(&self) -> bool {
-        matches!(self, Self::Chains(_) | Self::Tree { .. })
+        matches!(self, Self::Chains(_) | Self::Tree { .. } | Self::Links { .. })
     }
 }
 
@@ -135,26 +168,29 @@ impl Ledger {
                 self.background.failed_release_locations.clear();
                 return Ok(false);
             };
-            self.background.needs_checkpoint |= matches!(release.work, ReleaseWork::Values { .. });
+            self.background.needs_checkpoint |=
+                matches!(release.work, ReleaseWork::Values { .. } | ReleaseWork::Removal(_));
             let chains = self.split_off_chains(&mut release.work);
             let (shard_id, sequence) = (release.shard_id, release.sequence);
-            let is_finished = match self.advance_release(&shard_id, &mut release.work) {
-                // The link's repair releases the rest.
-                Err(StoreError::Damaged(_)) => Ok(true),
+            let progress = match self.advance_release(&shard_id, &mut release.work) {
+                // The link's repair releases the other values.
+                Err(StoreError::Damaged(_)) => Ok(Progress::Finished),
                 result => result,
             };
-            if let Err(StoreError::Io(_)) = is_finished {
+            if let Err(StoreError::Io(_)) = progress {
                 // The next pass continues with another chain, so later releases wait for only one failed read.
                 release.work.postpone_next_chain();
                 self.background.failed_release_locations.extend(release.work.get_next_location());
             }
-            if !matches!(is_finished, Ok(true)) {
+            if !matches!(progress, Ok(Progress::Finished)) {
                 self.state.releases.insert(index, release);
             }
             if let Some(work) = chains {
                 self.state.releases.insert(index, Release { shard_id, sequence, work });
             }
-            is_finished?;
+            if let Progress::Delegated(work) = progress? {
+                self.state.releases.insert(index, Release { shard_id, sequence, work });
+            }
         }
         Ok(true)
     }
@@ -187,25 +223,39 @@ impl Ledger {
         Some(ReleaseWork::Chains(locations))
     }
 
-    /// Handles one link. Returns whether `work` is finished; after an error it is unchanged.
-    fn advance_release(&mut self, shard_id: &ShardId, work: &mut ReleaseWork) -> Result<bool, StoreError> {
+    /// Handles one link. After an error, `work` is unchanged.
+    fn advance_release(
+        &mut self,
+        shard_id: &ShardId,
+        work: &mut ReleaseWork,
+    ) -> Result<Progress, StoreError> {
         match work {
             ReleaseWork::Removal(location) => {
                 let removal = self.load_record(*location)?;
-                let Some(next) = removal.previous else { return Ok(true) };
-                let is_purge = !removal.header.is_amendment;
-                // An expiry only frees a value, so a purge must erase the expired values too.
-                let versions = match is_purge {
-                    true => RemovedVersions::from_header(&removal.header),
-                    false => {
-                        RemovedVersions::from_difference(&self.load_record(next)?.header, &removal.header)
+                let Some(next) = removal.previous else { return Ok(Progress::Finished) };
+                if !removal.header.is_amendment {
+                    // An expiry only frees a value, so a purge must erase the expired values too.
+                    let versions = RemovedVersions::from_header(&removal.header);
+                    *work = ReleaseWork::Values { next, versions, is_purge: true };
+                    return Ok(Progress::Unfinished);
+                }
+                let (earlier, later) = (&self.load_record(next)?.header, &removal.header);
+                *work = match ReleaseWork::from_trim(next, earlier, later) {
+                    Some(work) => {
+                        self.forget_trimmed_links(shard_id, later);
+                        work
                     }
+                    None => ReleaseWork::Values {
+                        next,
+                        versions: RemovedVersions::from_difference(earlier, later),
+                        is_purge: false,
+                    },
                 };
-                *work = ReleaseWork::Values { next, versions, is_purge };
-                Ok(false)
+                Ok(Progress::Unfinished)
             }
             ReleaseWork::Values { next, versions, is_purge } => {
                 let link = self.load_record(*next)?;
+                versions.omit_trimmed(&link.header);
                 match link.get_value_extent().filter(|_| versions.contains_link(&link.header)) {
                     Some(extent) if *is_purge => self.log.erase_extent(extent),
                     Some(extent) => self.log.free_extent(extent),
@@ -214,34 +264,77 @@ impl Ledger {
                 let following = versions.find_next_location(self.find_chain_index(shard_id, &link), &link);
                 *next = following.unwrap_or(*next);
                 // The release of an earlier purge erases all values before it.
-                Ok(following.is_none() || link.header.is_purge())
+                Ok(Progress::from_is_finished(following.is_none() || link.header.is_purge()))
+            }
+            ReleaseWork::Links { next, versions } => {
+                let link = self.load_record(*next)?;
+                let following = if link.header.version >= versions.end {
+                    let index = self.find_chain_index(shard_id, &link);
+                    index.map_or(link.previous, |index| {
+                        index.find_next_location(&link, |indexed| indexed.version >= versions.end)
+                    })
+                } else {
+                    self.free_link(*next, &link);
+                    link.previous.filter(|_| link.header.is_amendment || link.header.version > versions.start)
+                };
+                *next = following.unwrap_or(*next);
+                Ok(Progress::from_is_finished(following.is_none()))
             }
             ReleaseWork::Chains(locations) => {
-                let Some(&location) = locations.last() else { return Ok(true) };
-                let link = match self.load_record(location) {
-                    // The rest of this chain is unreachable, and stays on the disk.
-                    Err(StoreError::Damaged(_)) => return Ok(locations.pop().is_none()),
-                    result => result?,
+                let Some((location, link)) = self.pop_link(locations)? else {
+                    return Ok(Progress::from_is_finished(locations.is_empty()));
                 };
-                self.log.free_extent(link.get_value_extent().unwrap_or_default());
-                self.log.free_extent(link.extent);
-                self.state.deferred_links.remove(&location);
-                locations.pop();
+                if let Some(first_version) = link.header.get_trimmed_before() {
+                    return Ok(Progress::Delegated(ReleaseWork::Links {
+                        next: location,
+                        versions: first_version..u64::MAX,
+                    }));
+                }
+                self.free_link(location, &link);
                 locations.extend(link.previous);
-                Ok(locations.is_empty())
+                Ok(Progress::from_is_finished(locations.is_empty()))
             }
             ReleaseWork::ChainValues(locations) => {
-                let Some(&location) = locations.last() else { return Ok(true) };
-                let link = match self.load_record(location) {
-                    Err(StoreError::Damaged(_)) => return Ok(locations.pop().is_none()),
-                    result => result?,
+                let Some((location, link)) = self.pop_link(locations)? else {
+                    return Ok(Progress::from_is_finished(locations.is_empty()));
                 };
+                if link.header.trim_point.is_some() {
+                    return Ok(Progress::Delegated(ReleaseWork::erase_values(location)));
+                }
                 self.log.erase_extent(link.get_value_extent().unwrap_or_default());
-                locations.pop();
                 locations.extend(link.previous.filter(|_| !link.header.is_purge()));
-                Ok(locations.is_empty())
+                Ok(Progress::from_is_finished(locations.is_empty()))
             }
-            ReleaseWork::Tree { root } => Ok(*root == Root::EMPTY),
+            ReleaseWork::Tree { root } => Ok(Progress::from_is_finished(*root == Root::EMPTY)),
+        }
+    }
+
+    /// Removes the last of `locations`, and returns it with its link. The rest of a corrupt link's chain is
+    /// unreachable, and stays on the disk.
+    fn pop_link(
+        &self,
+        locations: &mut Vec<RecordLocation>,
+    ) -> Result<Option<(RecordLocation, StoredRecord)>, StoreError> {
+        let Some(&location) = locations.last() else { return Ok(None) };
+        let link = match self.load_record(location) {
+            Err(StoreError::Damaged(_)) => None,
+            result => Some((location, result?)),
+        };
+        locations.pop();
+        Ok(link)
+    }
+
+    fn free_link(&mut self, location: RecordLocation, link: &StoredRecord) {
+        self.log.free_extent(link.get_value_extent().unwrap_or_default());
+        self.log.free_extent(link.extent.clone());
+        self.state.deferred_links.remove(&location);
+        self.scrubber.forget_link(location);
+    }
+
+    fn forget_trimmed_links(&mut self, shard_id: &ShardId, header: &RecordHeader) {
+        self.damage_search.forget_key(&header.key);
+        if let Some(shard) = self.state.shards.get_mut(shard_id) {
+            shard.chain_index.trim_chain(&header.key, header.get_first_version());
         }
     }
 }

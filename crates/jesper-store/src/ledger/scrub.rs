@@ -39,6 +39,11 @@ impl Scrubber {
         self.next_link = None;
     }
 
+    /// As [`Self::forget_chain`], if the freed link at `location` is the next one.
+    pub fn forget_link(&mut self, location: RecordLocation) {
+        self.next_link.take_if(|next| *next == location);
+    }
+
     /// As [`Self::forget_chain`], if the current chain is part of an erasure of the values of `shard_id`.
     pub fn forget_erased_chain(&mut self, shard_id: &ShardId) {
         if self.erasure_ends.contains_key(shard_id)
@@ -99,9 +104,15 @@ impl Ledger {
     /// Overwrites the stored value of `header`'s version if `value` matches the stored header.
     /// Returns whether it did.
     pub fn repair_value(&mut self, shard_id: &ShardId, header: &RecordHeader, value: &[u8]) -> bool {
-        let Some(shard) = self.get_shard(shard_id) else { return false };
-        let latest = self.forest.get(shard.get_last_root(), header.key.as_bytes()).map(|leaf| leaf.location);
-        let link = self.find_link(latest, |link| !link.is_amendment && link.version <= header.version);
+        let latest = self.get_shard(shard_id).and_then(|_| self.find_record(shard_id, &header.key).ok()?);
+        let Some(latest) = latest.filter(|latest| !latest.header.is_trimmed(header.version)) else {
+            return false;
+        };
+        let index = &self.state.shards[shard_id].chain_index;
+        let start = index
+            .find_oldest_link(&header.key, |link| link.version >= header.version)
+            .map_or(latest.location(), |link| link.location);
+        let link = self.find_link(Some(start), |link| !link.is_amendment && link.version <= header.version);
         let link = link.ok().flatten().filter(|link| link.header.matches_value(value));
         let Some(location) = link.and_then(|link| link.value_location) else { return false };
         let is_repaired = self.log.restore_entry(location, EntryKind::Value, value).unwrap_or(false);
@@ -203,7 +214,8 @@ impl Ledger {
 
     fn scrub_link(&mut self, shard_id: &ShardId, location: RecordLocation) -> Result<(), ReadError> {
         let link = self.read_record(location)?;
-        self.scrubber.next_link = link.previous;
+        let latest = self.find_record(shard_id, &link.header.key)?.map(|latest| latest.header);
+        self.scrubber.next_link = latest.as_ref().and_then(|latest| link.get_previous(latest));
         if let Some(&end) = self.scrubber.erasure_ends.get(shard_id) {
             let extent = link
                 .get_value_extent()
@@ -217,8 +229,7 @@ impl Ledger {
             }
             return Ok(());
         }
-        let latest = self.find_record(shard_id, &link.header.key)?;
-        if latest.is_some_and(|latest| !latest.header.is_removed(link.header.version)) {
+        if latest.is_some_and(|latest| !latest.is_removed(link.header.version)) {
             match self.read_retained_value(shard_id, &link) {
                 Err(error) if error.is_deferred() => return Err(error),
                 _ => self.scrubber.budget_bytes -= i64::from(link.header.value_size),

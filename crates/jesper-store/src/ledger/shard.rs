@@ -34,7 +34,7 @@ pub(super) struct TailCommit {
     pub values: Extent,
     /// One record per mutation, in order.
     pub records: Extent,
-    /// The records of the purges and expiries.
+    /// The records of the purges, expiries and trims.
     pub removal_locations: Vec<u64>,
     /// The commit's size in the log and in memory, where each mutation copies a path of the tree.
     pub byte_count: u64,

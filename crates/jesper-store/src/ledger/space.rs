@@ -167,10 +167,12 @@ impl Ledger {
 impl TransferPage {
     /// Returns at most how much space this page's new keys set aside, besides their records.
     pub fn count_reserved_bytes(&self) -> u64 {
-        let mut leaves = LeafTotals::default();
+        let (mut leaves, mut last_key) = (LeafTotals::default(), None);
         for item in &self.items {
+            // No link of a trimmed chain shows whether its key is new.
             if let TransferItem::Link(record) = item
-                && record.header.previous.is_none()
+                && (record.header.previous.is_none() || record.header.trim_point.is_some())
+                && last_key.replace(&record.header.key) != Some(&record.header.key)
             {
                 leaves.leaf_count += 1;
                 leaves.key_bytes += record.header.key.as_bytes().len() as u64;

@@ -3,9 +3,10 @@
 use foldhash::{HashMap, HashMapExt, HashSet};
 use jesper_tree::log::MerkleLog;
 use jesper_tree::{KeyRange, Leaf, MAX_DEPTH, Root};
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{
     CommitBody, Counter, Head, Member, Mutation, MutationError, Operation, RecordCounter, RecordHeader,
-    ShardId, Term, Timestamp, hash_values,
+    ShardId, Term, Timestamp, TrimPoint, hash_values,
 };
 use smallvec::SmallVec;
 
@@ -242,11 +243,46 @@ impl Ledger {
                     return Err(reject_mutation(index, MutationError::InvalidExpiry));
                 }
             }
+            if let Operation::Trim(point) = mutation.operation {
+                let stored_point =
+                    match self.find_trim_point(shard_id, &derived, predecessor, point.first_version) {
+                        Err(ReadError::Store(StoreError::Io(_))) if !shard.keeps_values => None,
+                        result => result?,
+                    };
+                if stored_point.is_some_and(|stored| stored != point) && is_enforced(Rule::VerifyTrimPoint) {
+                    return Err(reject_mutation(index, MutationError::InvalidTrim));
+                }
+            }
             derived.starts_skip_hashes |= starts_skip_hashes;
             derived.headers.push(header);
             derived.predecessors.push(predecessor);
         }
         Ok(derived)
+    }
+
+    /// Returns the true point for `first_version`, or `None` if an index-only shard lacks the link before it.
+    fn find_trim_point(
+        &self,
+        shard_id: &ShardId,
+        derived: &DerivedRecords,
+        mut predecessor: Predecessor,
+        first_version: u64,
+    ) -> Result<Option<TrimPoint>, ReadError> {
+        loop {
+            match predecessor {
+                Predecessor::Staged(index) if derived.headers[index].version < first_version => {
+                    return Ok(Some(TrimPoint::from_last_link(&derived.headers[index])));
+                }
+                Predecessor::Staged(index) => predecessor = derived.predecessors[index],
+                Predecessor::Stored(None) => return Ok(None),
+                Predecessor::Stored(Some(location)) => {
+                    let link = self.seek_link(shard_id, &self.read_record(location)?, |link| {
+                        link.version >= first_version
+                    })?;
+                    return Ok(link.map(|link| TrimPoint::from_last_link(&link.header)));
+                }
+            }
+        }
     }
 
     /// Returns the total size of `versions`, or `None` if an index-only shard lacks some of their links.

@@ -55,7 +55,10 @@ impl Ledger {
             self.forest.set_location(root, header.key.as_bytes(), location);
             shard.chain_index.add_link(header, location);
             locations.push(location);
-            if matches!(mutations[index].operation, Operation::Purge | Operation::Expire { .. }) {
+            if matches!(
+                mutations[index].operation,
+                Operation::Purge | Operation::Expire { .. } | Operation::Trim(_)
+            ) {
                 removal_locations.push(location);
             }
         }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use jesper_store::{Disk, Ledger, StoreError};
 use jesper_types::{KeyRange, Mutation, Operation, REQUEST_ID_RETENTION_US, ShardId};
+use rand::seq::IteratorRandom;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -58,6 +59,7 @@ fn run_until_failure(node: &mut TestNode, random: &mut ChaCha8Rng) -> Vec<BTreeM
         node.ledger.put_metadata(b"filler", Vec::new());
         history.push((node.ledger.appended_position(), node.verify_contents()));
         assert_eq!(node.ledger.take_corrupt_values(), []);
+        assert_eq!(node.ledger.get_statistics().failed_record_read_count, 0);
         if result.and_then(|()| run_driver(node, random)).is_err() {
             let durable_count =
                 history.partition_point(|(position, _)| *position <= node.ledger.durable_position());
@@ -80,7 +82,7 @@ fn restart_node(node: &mut TestNode, random: &mut ChaCha8Rng) {
     }
 }
 
-fn assert_nothing_leaks(mut node: TestNode) {
+pub fn assert_nothing_leaks(mut node: TestNode) {
     node.disk.set_capacity(u64::MAX);
     node.ledger.list_shards().iter().for_each(|shard_id| node.ledger.drop_shard(shard_id));
     node.run_for_seconds(5);
@@ -160,6 +162,16 @@ fn generate_mutations(node: &TestNode, shard_id: &ShardId, random: &mut ChaCha8R
             (1, _) => create_mutation(&name, Operation::Purge),
             (2, version) => create_expiry(&name, version, version, VALUE_BYTES as u64),
             (3, _) => create_put(&name, ""),
+            (4..8, _) => {
+                let latest =
+                    node.ledger.find_record(shard_id, &create_key(&name)).unwrap().map(|link| link.header);
+                let versions =
+                    latest.map(|latest| latest.get_first_version()..latest.find_retained_version(1));
+                let first_version =
+                    versions.and_then(|versions| versions.choose(random)).map(|version| version + 1);
+                let trim = first_version.and_then(|version| node.create_trim(shard_id, &name, version));
+                trim.unwrap_or_else(|| create_put(&name, generate_value(random.random(), VALUE_BYTES)))
+            }
             _ => create_put(&name, generate_value(random.random(), VALUE_BYTES)),
         }
     });

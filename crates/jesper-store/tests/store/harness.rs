@@ -9,8 +9,8 @@ use jesper_store::{
 };
 use jesper_tree::verify_proof;
 use jesper_types::{
-    CertifiedHead, Commit, CommitBody, Descriptor, Hash, Head, KeyRange, Mutation, Query, RecordHeader,
-    ShardId, Signed, Term,
+    CertifiedHead, Commit, CommitBody, Descriptor, Hash, Head, KeyRange, Mutation, Operation, Query,
+    RecordHeader, RequestId, ShardId, Signed, Term, TrimPoint,
 };
 
 #[path = "fixtures.rs"]
@@ -109,6 +109,17 @@ impl TestNode {
         self.ledger.read_value(&record).ok().filter(|_| record.header.is_live)
     }
 
+    /// Returns a trim of the versions of the key `name` below `first_version`, if their last link is held.
+    pub fn create_trim(&self, shard_id: &ShardId, name: &str, first_version: u64) -> Option<Mutation> {
+        let latest = self.ledger.find_record(shard_id, &create_key(name)).unwrap()?;
+        let link = self.ledger.iterate_links(latest).find(|link| link.header.version < first_version)?;
+        let request_id = RequestId { created_at: u64::MAX, nonce: 0 };
+        Some(Mutation {
+            request_id,
+            ..create_mutation(name, Operation::Trim(TrimPoint::from_last_link(&link.header)))
+        })
+    }
+
     /// Returns the descriptors of the shard's two halves.
     pub fn plan_split(&self, shard_id: &ShardId) -> Option<[Descriptor; 2]> {
         let median = self.ledger.find_median_key(shard_id)?;
@@ -199,7 +210,9 @@ impl TestNode {
             if keeps_values && !chain.first().is_some_and(|latest| latest.is_removed(link.header.version)) {
                 assert!(link.header.matches_value(&self.ledger.read_value(&link).unwrap()));
             }
-            (next_digest, next_location) = (link.header.previous, link.previous);
+            let is_first = chain.first().unwrap_or(&link.header).is_first_link(&link.header);
+            (next_digest, next_location) =
+                if is_first { (None, None) } else { (link.header.previous, link.previous) };
             chain.push(link.header);
         }
         assert!(next_digest.is_none() || !keeps_values, "a replica's chain is complete");

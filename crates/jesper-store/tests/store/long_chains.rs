@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
-use jesper_store::{ReadError, StoredRecord};
+use jesper_store::{Disk, ReadError, StoredRecord};
 use jesper_tree::{Forest, Leaf, log::MerkleLog};
 use jesper_types::{
     Commit, HistoryRange, Mutation, Operation, RecordCounter, RecordHeader, ShardId, VersionRange,
 };
 
+use crate::crashes::assert_nothing_leaks;
 use crate::harness::*;
 
 const VERSION_COUNT: u64 = 40_000;
@@ -36,10 +37,10 @@ fn prove_version(node: &TestNode, shard_id: &ShardId, version: u64) -> Vec<Store
     while let Err(error) = ledger.seek_link(shard_id, &latest, |link| link.version > version) {
         assert!(matches!(error, ReadError::Unfinished { .. }), "{error}");
     }
-    let links = Vec::from_iter(std::iter::successors(Some(latest), |link| {
+    let links = Vec::from_iter(std::iter::successors(Some(latest.clone()), |link| {
         let next = ledger
             .find_next_proof_link(shard_id, link, range)
-            .filter(|_| !range.is_last_link(&link.header))?;
+            .filter(|_| !range.is_last_link(&latest.header, &link.header))?;
         Some(ledger.read_record(next).unwrap())
     }));
     for pair in links.windows(2) {
@@ -49,6 +50,12 @@ fn prove_version(node: &TestNode, shard_id: &ShardId, version: u64) -> Vec<Store
     }
     assert_eq!(ledger.read_value(links.last().unwrap()).unwrap(), version.to_le_bytes()[..]);
     links
+}
+
+/// A checkpoint lists the garbage at its time, so it shrinks only with the next one.
+fn sum_log_bytes(node: &TestNode) -> u64 {
+    let other_files = node.disk.list_files().unwrap().into_iter().filter(|file| !file.name.contains('.'));
+    node.disk.get_used_bytes() - other_files.map(|file| file.length).sum::<u64>()
 }
 
 fn assert_bounded_work(node: &mut TestNode, operation: impl FnOnce(&mut TestNode)) {
@@ -155,4 +162,60 @@ fn a_commit_without_skip_hashes_is_replayed_transferred_and_continued() {
     assert!(learner.import(&shard_id, &target, &pages).unwrap());
     assert!(prove_version(&learner, &shard_id, 1).len() < 1300);
     assert_eq!(learner.verify_contents(), node.verify_contents());
+}
+
+#[test]
+fn a_trim_frees_the_charge_and_the_disk_of_every_copy() {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    let commit = create_legacy_commit(&shard_id, 1000);
+    source.ledger.append_commit(&commit).unwrap();
+    source.ledger.settle(&shard_id, certify_head(&commit.head));
+    let copy_state = |source: &mut TestNode, receiver: &mut TestNode| {
+        let (target, pages) = source.export_to(receiver, &shard_id);
+        assert!(receiver.import(&shard_id, &target, &pages).unwrap());
+    };
+    // These copies end below the trim point, end above it, and are empty.
+    let mut receivers = [(); 3].map(|()| TestNode::with_shard(true).0);
+    copy_state(&mut source, &mut receivers[0]);
+    put_versions(&mut source, &shard_id, 1001..5000);
+    copy_state(&mut source, &mut receivers[1]);
+    let (charge, disk_bytes) = (source.ledger.get_summary(&shard_id).byte_count, sum_log_bytes(&source));
+
+    let trim = source.create_trim(&shard_id, "key", 4900).unwrap();
+    assert!(source.append(&shard_id, vec![trim.clone()]).is_err(), "the versions are retained");
+    source.commit(&shard_id, vec![create_expiry(1, 4950)]);
+    let recent_trim = Mutation { request_id: Default::default(), ..trim.clone() };
+    assert!(source.append(&shard_id, vec![recent_trim]).is_err(), "the links can have current request ids");
+    source.commit(&shard_id, vec![trim.clone()]);
+    assert!(source.append(&shard_id, vec![trim]).is_err(), "the point only rises");
+    receivers.iter_mut().for_each(|receiver| copy_state(&mut source, receiver));
+
+    let expected = source.verify_contents();
+    assert_eq!(expected[&shard_id].chains[0].len(), 102);
+    for mut node in receivers.into_iter().chain([source]) {
+        node.run_for_seconds(10);
+        assert!(node.ledger.get_summary(&shard_id).byte_count < charge / 30);
+        assert!(sum_log_bytes(&node) < disk_bytes / 30);
+        assert_eq!(node.ledger.get_statistics().failed_record_read_count, 0);
+        node.restart_after_power_loss();
+        assert_eq!(node.verify_contents(), expected);
+        assert_nothing_leaks(node);
+    }
+}
+
+#[test]
+fn an_export_keeps_the_links_of_a_later_trim() {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    put_versions(&mut source, &shard_id, 1..500);
+    source.commit(&shard_id, vec![create_expiry(1, 400)]);
+    let target = source.ledger.get_shard(&shard_id).unwrap().settled().unwrap().clone();
+    let mut export = source.ledger.begin_export(&shard_id, 0, true);
+    source.commit(&shard_id, vec![source.create_trim(&shard_id, "key", 401).unwrap()]);
+    source.run_for_seconds(5);
+    let mut pages = vec![source.ledger.export_page(&mut export).unwrap()];
+    while !pages[pages.len() - 1].is_last {
+        pages.push(source.ledger.export_page(&mut export).unwrap());
+    }
+    source.ledger.end_export(export);
+    assert!(TestNode::with_shard(true).0.import(&shard_id, &target, &pages).unwrap());
 }

@@ -220,7 +220,7 @@ fn an_authenticated_header_that_no_mutation_yields_is_refused() {
     assert!(import_edited_chain(KeyRange::full(), |_, _| ()).unwrap());
     let outside_range = import_edited_chain(KeyRange::prefix(b"other"), |_, _| ());
     assert!(matches!(outside_range, Err(ImportError::InvalidHeader("key"))));
-    let cases: [(&str, ChainEdit); 12] = [
+    let cases: [(&str, ChainEdit); 13] = [
         ("key", |newer, older| [newer.key, older.key] = ["other"; 2].map(create_key)),
         ("key", |_, older| older.key = create_key("other")),
         ("counter", |newer, _| newer.counter.commit.sequence = 1),
@@ -232,6 +232,9 @@ fn an_authenticated_header_that_no_mutation_yields_is_refused() {
         ("removed", |newer, _| newer.removed = vec![VersionRange { first: 0, last: 0 }; 2]),
         ("chain_bytes", |newer, older| newer.chain_bytes = older.chain_bytes),
         ("skip_hashes", |newer, _| newer.skip_hashes = vec![[1; 32]]),
+        ("trim_point", |newer, older| {
+            newer.trim_point = Some(jesper_types::TrimPoint::from_last_link(older))
+        }),
         ("retained_bytes", |newer, _| newer.retained_bytes = 3),
     ];
     for (expected, edit_chain) in cases {

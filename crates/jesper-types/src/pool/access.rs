@@ -148,8 +148,8 @@ impl Membership {
                 user.require_permission(Permission::Read)?;
                 Permission::Write
             }
-            // The writer cannot always check an expiry's byte count, and a false one stalls the shard.
-            Operation::Expire { .. } => {
+            // The writer cannot always check an expiry's byte count or a trim point, and a false one stalls the shard.
+            Operation::Expire { .. } | Operation::Trim(_) => {
                 user.require_permission(Permission::Admin)?;
                 Permission::Purge
             }

@@ -87,6 +87,7 @@ fn record_hash_is_pinned() {
         retained_bytes: 14,
         chain_bytes: 15,
         skip_hashes: Vec::new(),
+        trim_point: None,
     };
     let text = format!(
         "03000000 6e006b {COUNTER_BYTES} 01000000 09 00*7 01 d1*32 01 00 d2*32 0a000000 01000000 d3 d4*32 \

@@ -37,7 +37,7 @@ pub fn run(Arguments { upload_idle_timeout, is_forced }: Arguments, context: &Co
                  complete; end the processes and S3 gateways that started them, then run `jesper gc --force`"
             ))
         });
-        let (mut expired_count, mut expired_bytes) = (0, 0);
+        let (mut expired_count, mut expired_bytes, mut trimmed_count) = (0, 0, 0);
         for namespace in client.list_retention_namespaces().await? {
             let report = match client.apply_retention(&namespace).await {
                 Err(
@@ -60,6 +60,7 @@ pub fn run(Arguments { upload_idle_timeout, is_forced }: Arguments, context: &Co
             }
             expired_count += report.version_count;
             expired_bytes += report.byte_count;
+            trimmed_count += report.trimmed_count;
             if report.is_suspended {
                 eprintln!(
                     "warning: retention of {} waits until an unfinished snapshot is saved or aborted",
@@ -73,11 +74,11 @@ pub fn run(Arguments { upload_idle_timeout, is_forced }: Arguments, context: &Co
             Err(error) => last_error = last_error.or(Some(error.into())),
         }
         let text = format!(
-            "removed {expired_count} expired versions ({}) and {} of abandoned uploads",
+            "removed {expired_count} expired versions ({}) and {} of abandoned uploads, and trimmed {trimmed_count} versions",
             format_bytes(expired_bytes),
             format_bytes(upload_bytes)
         );
-        context.print_result(&json!({ "expired_count": expired_count, "expired_bytes": expired_bytes, "upload_bytes": upload_bytes }), text)?;
+        context.print_result(&json!({ "expired_count": expired_count, "expired_bytes": expired_bytes, "upload_bytes": upload_bytes, "trimmed_count": trimmed_count }), text)?;
         last_error.map_or(Ok(()), Err)
     })
 }

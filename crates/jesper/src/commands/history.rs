@@ -1,4 +1,4 @@
-//! `jesper history`: lists every version of a key, oldest first.
+//! `jesper history`: lists every version of a key that is not trimmed, oldest first.
 
 use std::path::PathBuf;
 
@@ -57,6 +57,12 @@ pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Cont
         .into());
     }
     let mut printer = RowPrinter::new(context);
+    // Each JSON row has the field instead.
+    if let Some(first_version) =
+        versions[0].trimmed_before.filter(|&first| first > from_version && !context.json)
+    {
+        printer.print_row(&(), || format!("versions 1 to {} are trimmed", first_version - 1))?;
+    }
     for version in versions.iter().rev().filter(|entry| entry.info.header.version >= from_version) {
         let (row, counter) = (ObjectRow::from_version(version, &authors), version.info.header.counter);
         printer.print_row(&row, || {

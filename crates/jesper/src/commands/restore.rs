@@ -93,10 +93,12 @@ async fn restore_recursively(
             RestoreOutcome::Restored { .. } | RestoreOutcome::Deleted => changed_count += 1,
             RestoreOutcome::Unchanged => {}
             RestoreOutcome::NoValue => kept_count += 1,
-            RestoreOutcome::Purged { version } => {
+            outcome @ (RestoreOutcome::Purged { version } | RestoreOutcome::Trimmed { version }) => {
                 purged_count += 1;
+                let state =
+                    if outcome == (RestoreOutcome::Purged { version }) { "purged" } else { "trimmed" };
                 let key = format_key(&restoration.key);
-                eprintln!("warning: version {version} of {} is purged", escape_control_characters(&key));
+                eprintln!("warning: version {version} of {} is {state}", escape_control_characters(&key));
             }
         }
         print_restoration(context, client, &restoration).or_else(ignore_closed_stdout)?;
@@ -122,8 +124,9 @@ async fn restore_recursively(
         );
     }
     if purged_count > 0 {
-        let message =
-            format!("{purged_count} of {key_count} keys cannot be restored, because their values are purged");
+        let message = format!(
+            "{purged_count} of {key_count} keys cannot be restored, because their values are purged or trimmed"
+        );
         return Err(ExitCode::Absent.with_message(message));
     }
     if changed_count == 0 {

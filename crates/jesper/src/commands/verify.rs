@@ -173,8 +173,19 @@ fn describe_record(page: &ProvedPage, membership: &Membership) -> Statement {
     value["head"] = head;
     value["latest_version"] = latest.header.version.into();
     value["is_removed"] = latest.header.is_removed(header.version).into();
+    value["trimmed_before"] = page.get_trimmed_before().into();
+    let trim = page
+        .get_trimmed_before()
+        .map(|first_version| format!("\nVersions 1 to {} are trimmed", first_version.saturating_sub(1)));
     let removal = if latest.header.is_removed(header.version) { ", which the owner has removed" } else { "" };
-    (value, format!("{text}{removal}\nVersion {} was the latest {head_text}", latest.header.version))
+    (
+        value,
+        format!(
+            "{text}{removal}\nVersion {} was the latest {head_text}{}",
+            latest.header.version,
+            trim.unwrap_or_default()
+        ),
+    )
 }
 
 fn describe_range(range: &ProvedRange, membership: &Membership) -> Statement {

@@ -193,6 +193,26 @@ fn check_main_pool(fixture: &FixturePool) {
         let problems = status["problems"].as_array().unwrap();
         problems.iter().all(|problem| problem["kind"] == "evidence" || problem["kind"] == "forked_shard")
     });
+    check_trimming(fixture);
+}
+
+/// Trims a history that the earlier release wrote.
+fn check_trimming(fixture: &FixturePool) {
+    let run_as_owner = |command_line| fixture.run_as("lab-00", command_line).assert_success();
+    let list_versions = || fixture.run_as("lab-03", "--json history lab-00:raw/counter").parse_json_lines();
+    run_as_owner("namespace retention raw 1s");
+    wait_until("the replaced versions are trimmed", || {
+        fixture.run_as("lab-00", "gc");
+        list_versions().len() == 1
+    });
+    fixture.pool.kill_all().unwrap();
+    fixture.pool.start_all().unwrap();
+    assert_eq!(list_versions()[0]["trimmed_before"], 600);
+    run_as_owner("get lab-00:raw/counter --version 600");
+    fixture.run_as("lab-03", "get lab-00:raw/counter --version 151").assert_failure(3, "is trimmed");
+    run_as_owner("verify files/history.proof --pool pool/pool.toml");
+    run_as_owner("verify files/paper.snapshot --pool pool/pool.toml");
+    run_as_owner("get lab-00:raw/cited --snapshot paper");
 }
 
 #[test]

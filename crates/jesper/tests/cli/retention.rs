@@ -84,7 +84,10 @@ async fn fast_clocks_on_all_machines_remove_no_version_and_no_upload() {
     let part = upload.write_part(b"part".as_slice()).await.unwrap();
 
     let report = ShiftedPool::restart_nodes(&pool, "+365d").run_line("gc --json").parse_json();
-    assert_eq!(report, json!({ "expired_count": 0, "expired_bytes": 0, "upload_bytes": 0 }));
+    assert_eq!(
+        report,
+        json!({ "expired_count": 0, "expired_bytes": 0, "upload_bytes": 0, "trimmed_count": 0 })
+    );
 
     pool.start_all().unwrap();
     assert_eq!(pool.run_line(1, "get lab-00:raw/a --version 1").into_text(), "first");

@@ -7,6 +7,8 @@
 //! A possible loss of the key's shard can undo a cancellation. After one, the uploader therefore repeats its
 //! compare-and-set on the marker before it sends the manifest again. That write and the deletion exclude each other.
 //! A possible loss of the marker's shard can undo an abort or a deletion, so no manifest is sent after one.
+//!
+//! No trim frees a link with an id that a marker names. Once the marker is purged, writers refuse that id's retries.
 
 use bytes::Bytes;
 use futures::future;
@@ -246,7 +248,8 @@ impl Upload {
 }
 
 impl Client {
-    /// Returns the version of `key` that upload `id` has saved, also if it has since been replaced or removed.
+    /// Returns the version of `key` that upload `id` has saved, also if it has since been replaced or removed,
+    /// but not if it is trimmed.
     /// Fails with [`ObjectError::LostChunk`] if a possible loss has removed a chunk of that version.
     pub async fn find_completed_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Option<ObjectInfo>> {
         let history = self.read_saved_history(key).await?;
@@ -326,7 +329,7 @@ fn is_ended_by_uploader(marker: &Marker, page: &ProvedPage) -> bool {
 }
 
 /// Returns the request ids that the versions of a marker in `page` have named.
-fn list_request_ids(page: &ProvedPage) -> Vec<RequestId> {
+pub(super) fn list_request_ids(page: &ProvedPage) -> Vec<RequestId> {
     let markers = page.records.iter().filter_map(|link| Marker::from_header(&link.header));
     markers.filter_map(|marker| marker.state.get_request_id()).collect()
 }

@@ -235,18 +235,24 @@ impl Scan {
     async fn find_change(&self, latest: RecordHeader) -> ObjectResult<Option<Version>> {
         let seen_sequence = self.heads.get_mark(latest.key.as_bytes()).map(|head| head.counter.sequence);
         let is_new = |header: &RecordHeader| Some(header.counter.commit.sequence) > seen_sequence;
-        let mut header = latest;
+        let (trimmed_before, mut header) = (latest.get_trimmed_before(), latest);
         // Retention amends a header without changing the key, so only the version's first link describes it.
         if header.is_amendment && is_new(&header) {
             let records = &self.client.records;
             let read = records.get_history(self.owner, &header.key, header.version, Consistency::Immutable);
-            if let Some(link) = Box::pin(read).await?.find_version(header.version) {
+            let history = Box::pin(read).await?;
+            // A later version has replaced this one, and the feed reports that next.
+            if Some(header.version) < history.get_trimmed_before() {
+                return Ok(None);
+            }
+            if let Some(link) = history.find_version(header.version) {
                 header = link.header.clone();
             }
         }
         Ok(is_new(&header).then(|| Version {
             state: VersionState::from_headers(&header, &header),
             info: self.client.describe_header(self.owner, header),
+            trimmed_before,
         }))
     }
 }

@@ -1,0 +1,161 @@
+//! Frees the headers of removed versions.
+//!
+//! A trim is planned from the history first, and only then checked against snapshots and uploads. One that starts later
+//! needs no link that was already replaced, and one that started earlier is visible as a marker.
+
+use std::collections::HashMap;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use jesper_types::fault_injection::{Rule, is_enforced};
+use jesper_types::wire::Condition;
+use jesper_types::{
+    HistoryRange, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, SNAPSHOTS_NAMESPACE, Timestamp,
+    TrimPoint,
+};
+
+use super::history_windows::{MIN_WINDOW_VERSIONS, grow_window};
+use crate::objects::Envelope;
+use crate::{Client, Environment, Error, ObjectResult, ProvedPage};
+
+/// A trim adds a link, so it waits until it frees this many versions.
+pub(super) const MIN_TRIMMED_VERSIONS: u64 = 4;
+const MAX_KEYS_IN_FLIGHT: usize = 128;
+
+/// What a trim can free of one key.
+struct TrimPlan {
+    key: Key,
+    first_version: u64,
+    /// The possible points, in ascending order.
+    points: Vec<TrimPoint>,
+    /// The versions below the last point that have a manifest.
+    chunked_versions: Vec<RecordHeader>,
+}
+
+/// Returns whether `latest` lists enough of its oldest versions as removed.
+pub(super) fn can_trim(latest: &RecordHeader) -> bool {
+    latest.find_retained_version(1).saturating_sub(latest.get_first_version()) >= MIN_TRIMMED_VERSIONS
+}
+
+impl Client {
+    /// Trims the keys of `namespace` whose latest headers are `headers`. Returns the number of versions trimmed.
+    pub(super) async fn trim_keys(&self, namespace: &str, headers: Vec<RecordHeader>) -> ObjectResult<u64> {
+        let reads = stream::iter(headers.into_iter().filter(can_trim)).map(|latest| self.plan_trim(latest));
+        let plans =
+            reads.buffer_unordered(MAX_KEYS_IN_FLIGHT).try_filter(|plan| future::ready(plan.is_worthwhile()));
+        self.apply_trims(namespace, plans.try_collect().await?).await
+    }
+
+    /// Trims the versions in `history` that the tombstone `purge` has removed.
+    pub(crate) async fn trim_purged_versions(
+        &self,
+        history: &ProvedPage,
+        purge: &RecordHeader,
+    ) -> ObjectResult<()> {
+        let mut plan = TrimPlan::new(purge);
+        let links = history.records.iter().rev().map(|link| &link.header);
+        let is_next =
+            history.get_latest().is_some_and(|latest| Some(latest.header.compute_hash()) == purge.previous);
+        plan.add_links(links.chain(is_next.then_some(purge)), purge, self.get_max_trim_timestamp());
+        if plan.is_worthwhile() && !purge.key.namespace().starts_with('_') {
+            self.apply_trims(purge.key.namespace(), vec![plan]).await?;
+        }
+        Ok(())
+    }
+
+    /// Writers refuse a trim of later links, because they must recognize those requests' retries.
+    fn get_max_trim_timestamp(&self) -> Timestamp {
+        self.records().environment().get_wall_time().saturating_sub(REQUEST_ID_RETENTION_US)
+    }
+
+    async fn plan_trim(&self, latest: RecordHeader) -> ObjectResult<TrimPlan> {
+        let (mut plan, max_timestamp) = (TrimPlan::new(&latest), self.get_max_trim_timestamp());
+        let (mut min_version, mut version_count) = (plan.first_version, MIN_WINDOW_VERSIONS);
+        let end_version = latest.find_retained_version(1);
+        while min_version < end_version {
+            let range =
+                HistoryRange { min_version, max_version: end_version.min(min_version + version_count) };
+            let history = self.read_history_window(&latest, range).await?;
+            if history.is_stale || history.get_trimmed_before() != latest.get_trimmed_before() {
+                return Ok(TrimPlan::new(&latest));
+            }
+            plan.add_links(
+                history.list_consecutive_links().iter().rev().map(|link| &link.header),
+                &latest,
+                max_timestamp,
+            );
+            match plan.points.last() {
+                Some(point) if point.first_version >= range.max_version => min_version = point.first_version,
+                _ => break,
+            }
+            version_count = grow_window(version_count);
+        }
+        Ok(plan)
+    }
+
+    async fn apply_trims(&self, namespace: &str, mut plans: Vec<TrimPlan>) -> ObjectResult<u64> {
+        // A snapshot in progress needs the headers that were the latest at its start.
+        if plans.is_empty() || !self.list_open_uploads(SNAPSHOTS_NAMESPACE).await?.is_empty() {
+            return Ok(0);
+        }
+        let mut plans_by_key: HashMap<_, _> = plans.iter_mut().map(|plan| (plan.key.clone(), plan)).collect();
+        for (key, request_id) in self.list_manifest_ids(namespace).await? {
+            if let Some(plan) = plans_by_key.get_mut(&key).filter(|_| is_enforced(Rule::KeepManifestLinks)) {
+                plan.points.retain(|point| point.timestamp < request_id.created_at);
+            }
+        }
+        plans.retain(TrimPlan::is_worthwhile);
+        let writes =
+            stream::iter(plans).map(|plan| self.apply_trim(plan)).buffer_unordered(MAX_KEYS_IN_FLIGHT);
+        writes.try_fold(0, |total, version_count| future::ok(total + version_count)).await
+    }
+
+    async fn apply_trim(
+        &self,
+        TrimPlan { key, first_version, points, chunked_versions }: TrimPlan,
+    ) -> ObjectResult<u64> {
+        let Some(&point) = points.last() else { return Ok(0) };
+        // Only these headers lead to the chunks that an interrupted removal has left.
+        if is_enforced(Rule::PurgeChunksBeforeTrim) {
+            self.finish_expiry(&key, &chunked_versions).await?;
+        }
+        match self.write_record(&key, Operation::Trim(point), Condition::Always).await {
+            Ok(_) => Ok(point.first_version - first_version),
+            // A concurrent trim came first, or this one's header takes more quota than it frees.
+            Err(Error::InvalidArgument(_) | Error::QuotaExceeded(_)) => Ok(0),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl TrimPlan {
+    fn new(latest: &RecordHeader) -> Self {
+        let (key, first_version) = (latest.key.clone(), latest.get_first_version());
+        Self { key, first_version, points: Vec::new(), chunked_versions: Vec::new() }
+    }
+
+    /// Adds a point after each version in the consecutive `links`, oldest first, that `latest` lets a trim free.
+    fn add_links<'a>(
+        &mut self,
+        links: impl Iterator<Item = &'a RecordHeader>,
+        latest: &RecordHeader,
+        max_timestamp: Timestamp,
+    ) {
+        let links = Vec::from_iter(links);
+        let versions = Vec::from_iter(links.chunk_by(|older, newer| older.version == newer.version));
+        // The newest version can have further amendments.
+        for links in &versions[..versions.len().saturating_sub(1)] {
+            let point = TrimPoint::from_last_link(links[links.len() - 1]);
+            if point.timestamp > max_timestamp || point.first_version > latest.find_retained_version(1) {
+                break;
+            }
+            self.points.push(point);
+            self.chunked_versions.extend(Envelope::from_header(links[0]).upload_id.map(|_| links[0].clone()));
+        }
+    }
+
+    fn is_worthwhile(&self) -> bool {
+        self.points
+            .last()
+            .is_some_and(|point| point.first_version >= self.first_version + MIN_TRIMMED_VERSIONS)
+    }
+}
