@@ -41,8 +41,10 @@ def write_old_history(pool):
 
 def check_commands(pool, first_version):
     rows = pool.query_checked("history", ADDRESS, "--proof", "history.proof")
-    assert [(row["version"], row["trimmed_before"]) for row in rows] == [(39, first_version), (40, first_version)]
-    assert "versions 1 to 38 are trimmed" in pool.run_checked("history", ADDRESS, is_json=False).stdout
+    assert [row["version"] for row in rows] == list(range(first_version, VERSION_COUNT + 1))
+    assert {row["trimmed_before"] for row in rows} == {first_version}
+    text = pool.run_checked("history", ADDRESS, is_json=False).stdout
+    assert text.startswith(f"versions 1 to {first_version - 1} are trimmed")
     for arguments in [
         ("get", ADDRESS, "--version", 5, "--proof", "version.proof"),
         ("restore", ADDRESS, "--version", 5),
@@ -61,7 +63,7 @@ def check_commands(pool, first_version):
 
 def check_python(pool, first_version):
     client = jesper.Client(pool.get_config(), timeout=60)
-    assert [info.trimmed_before for info in client.history(ADDRESS)] == [first_version] * 2
+    assert {info.trimmed_before for info in client.history(ADDRESS)} == {first_version}
     with pytest.raises(jesper.NotFoundError) as error:
         client.get(ADDRESS, version=5)
     assert (error.value.state, error.value.version) == ("trimmed", 5)
@@ -73,7 +75,6 @@ def check_python(pool, first_version):
 def test_expired_history_keeps_quota(is_control):
     """The control has no retention period, and requires the whole history."""
     with Pool(timeout="60s") as pool:
-
         results = []
 
         def get_usage():
@@ -81,7 +82,8 @@ def test_expired_history_keeps_quota(is_control):
 
         def is_trimmed():
             results.append(describe_result(pool.run_command("gc")))
-            return len(pool.query_checked("history", ADDRESS)) == 2
+            # Up to three expired versions before the pinned one are too few for a further trim.
+            return len(pool.query_checked("history", ADDRESS)) <= 5
 
         write_old_history(pool)
         assert not is_trimmed() and len(pool.query_checked("history", ADDRESS)) == VERSION_COUNT
@@ -91,5 +93,6 @@ def test_expired_history_keeps_quota(is_control):
         pool.run_checked("namespace", "retention", "raw", "1s")
         assert wait_until(is_trimmed, 60), f"no trim after {list(dict.fromkeys(results))}"
         assert wait_until(lambda: 0 < get_usage() < HISTORY_BYTES, 60), f"the usage is {get_usage()}"
-        check_commands(pool, VERSION_COUNT - 1)
-        check_python(pool, VERSION_COUNT - 1)
+        first_version = pool.query_checked("history", ADDRESS)[0]["version"]
+        check_commands(pool, first_version)
+        check_python(pool, first_version)

@@ -17,6 +17,9 @@ const PURGE_PASS_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 const PURGE_TASK: &str = "interrupted purges";
 /// A pass is followed by a pause at least this many times as long.
 const PAUSE_FACTOR: u32 = 10;
+/// Each removed version exempts this much of a pass from that rule. A pause only postpones such work, so under steady
+/// overwrites each pass would otherwise be longer than the last.
+const TIME_PER_VERSION: Duration = Duration::from_micros(200);
 /// The intervals of a standby directory node are this many times as long.
 const STANDBY_INTERVAL_FACTOR: u32 = 10;
 const MIN_STANDBY_INTERVAL: Duration = Duration::from_secs(15);
@@ -56,12 +59,12 @@ impl Role {
 struct Schedule(HashMap<String, (Instant, Duration)>);
 
 impl Schedule {
-    /// Runs `pass`, which returns the bytes that it removed, unless the task `name` ran too recently.
+    /// Runs `pass`, which returns the bytes and the versions that it removed, unless the task `name` ran too recently.
     async fn run_if_due(
         &mut self,
         name: String,
         interval: Duration,
-        pass: impl Future<Output = ObjectResult<u64>>,
+        pass: impl Future<Output = ObjectResult<(u64, u64)>>,
     ) {
         if self
             .0
@@ -71,12 +74,14 @@ impl Schedule {
             return;
         }
         let start = Instant::now();
-        match pass.await {
-            Ok(0) => {}
-            Ok(byte_count) => tracing::info!(task = name, byte_count, "maintenance removed data"),
-            Err(error) => tracing::warn!(task = name, %error, "maintenance failed"),
+        let result =
+            pass.await.inspect_err(|error| tracing::warn!(task = name, %error, "maintenance failed"));
+        let (byte_count, version_count) = result.unwrap_or_default();
+        if byte_count > 0 {
+            tracing::info!(task = name, byte_count, "maintenance removed data");
         }
-        self.0.insert(name, (Instant::now(), start.elapsed()));
+        let duration = start.elapsed().saturating_sub(TIME_PER_VERSION.mul_f64(version_count as f64));
+        self.0.insert(name, (Instant::now(), duration));
     }
 }
 
@@ -84,7 +89,7 @@ async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) ->
     for namespace in client.list_retention_namespaces().await? {
         let Some(retention) = namespace.retention else { continue };
         let pass = async {
-            let RetentionReport { byte_count, deferred_count, .. } =
+            let RetentionReport { byte_count, version_count, trimmed_count, deferred_count, .. } =
                 client.apply_retention(&namespace).await?;
             if deferred_count > 0 {
                 tracing::warn!(
@@ -93,7 +98,7 @@ async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) ->
                     "expired versions stay until snapshots are deleted"
                 );
             }
-            Ok(byte_count)
+            Ok((byte_count, version_count + trimmed_count))
         };
         schedule
             .run_if_due(
@@ -112,10 +117,10 @@ async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) ->
                 "uploads from before a possible loss stay until `jesper gc --force`"
             );
         }
-        Ok(byte_count)
+        Ok((byte_count, 0))
     };
     schedule.run_if_due("upload collection".into(), role.scale_interval(UPLOAD_PASS_INTERVAL), pass).await;
-    let pass = client.finish_purges();
+    let pass = async { Ok((client.finish_purges().await?, 0)) };
     schedule.run_if_due(PURGE_TASK.into(), role.scale_interval(PURGE_PASS_INTERVAL), pass).await;
     Ok(())
 }

@@ -165,7 +165,7 @@ impl Client {
                 metadata: envelope.encode(),
             };
             let write_options = WriteOptions { condition: *condition, ..write_options };
-            Ok(self.records.write(key.clone(), operation, write_options).await?)
+            Ok(self.records.write_with_private_id(key.clone(), operation, write_options).await?)
         };
         self.write_with_salt(key.namespace(), visibility, write).await
     }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use jesper_types::{
-    CertifiedHead, Key, MAX_VALUE_BYTES, Member, MutationError, Operation, RECEIPTS_NAMESPACE, RecordCounter,
-    RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard, Timestamp, check_metadata_size,
+    CertifiedHead, Counter, Key, MAX_VALUE_BYTES, Member, MutationError, Operation, RECEIPTS_NAMESPACE,
+    RecordCounter, RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard, Term, Timestamp,
+    check_metadata_size,
     fault_injection::{Rule, is_enforced},
     get_required_receipt_count,
     wire::{Condition, Content, Refusal, WriteRequest},
@@ -18,6 +19,10 @@ use super::{
     watermark::Watermark,
 };
 use crate::{Error, NodeOutcome, NodeOutcomes, Result, Verified, Violation};
+
+/// The `searched_counter` of a pending request whose id no other call knows. Each attempt has its own instead.
+const PRIVATE_ID: Option<RecordCounter> =
+    Some(RecordCounter { commit: Counter { term: Term { number: 0, nonce: 0 }, sequence: 0 }, index: 0 });
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WriteOptions {
@@ -107,6 +112,18 @@ impl<E: Environment> RecordClient<E> {
         Ok(self.continue_write(&mut write, |_| true).await?.expect("every shard is permitted"))
     }
 
+    /// As [`Self::write`], with a `request_id` that only the caller knows. After an unknown outcome, it sets `is_retry`.
+    pub(crate) async fn write_with_private_id(
+        &self,
+        key: Key,
+        operation: Operation,
+        options: WriteOptions,
+    ) -> Result<Verified<SavedWrite>> {
+        let mut write = self.prepare_write(key, operation, options)?;
+        write.request.searched_counter = PRIVATE_ID;
+        Ok(self.continue_write(&mut write, |_| true).await?.expect("every shard is permitted"))
+    }
+
     pub(crate) fn prepare_write(
         &self,
         key: Key,
@@ -121,7 +138,7 @@ impl<E: Environment> RecordClient<E> {
             operation,
             request_id,
             condition: options.condition,
-            searched_counter: None,
+            searched_counter: options.request_id.map_or(PRIVATE_ID, |_| None),
         };
         Ok(PendingWrite { request, attempts: Attempts::new(options.is_retry) })
     }
@@ -218,7 +235,12 @@ impl<E: Environment> RecordClient<E> {
             }
             return Ok(Ok(SavedWrite { header, shard, proof: SaveProof::History(Box::new(page)) }));
         }
-        if may_be_trimmed(request, &page, *searched_counter) && is_enforced(Rule::RefuseTrimmedRetry) {
+        // Wrong clocks can have left a trim point in the future, which must not stop new writes.
+        let is_unused = request.searched_counter == PRIVATE_ID && !has_open_attempt;
+        if !is_unused
+            && may_be_trimmed(request, &page, *searched_counter)
+            && is_enforced(Rule::RefuseTrimmedRetry)
+        {
             let refusal = Refusal::OutcomeUnknown(
                 "the owner has trimmed the history that can hold request_id; check the clocks".into(),
             );

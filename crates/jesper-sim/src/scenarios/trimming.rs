@@ -40,6 +40,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     trim_history_of_job_file,
     trim_purged_versions,
     retry_trimmed_request,
+    write_after_trim_in_the_future,
     read_trimmed_history,
     restore_to_trimmed_time,
     repeat_completion_after_trim,
@@ -201,6 +202,17 @@ pub fn retry_trimmed_request(simulation: &mut Simulation, roles: Roles) -> Check
         "the retry of version 2 returned {result:?}, and the latest version is {version}"
     );
     Ok(())
+}
+
+/// All clocks were a year ahead, so the trim point is later than every new request id.
+pub fn write_after_trim_in_the_future(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let model = simulation.start_retention(0)?;
+    simulation.set_clocks(YEAR)?;
+    simulation.put_versions(create_object_key(0))?;
+    simulation.require_trim(&model, roles)?;
+    simulation.set_clocks(0)?;
+    simulation.run_operation(&model, |workload| workload.put_value(create_object_key(0), false))?;
+    simulation.run_operation(&model, |workload| workload.delete_value(create_object_key(0)))
 }
 
 /// Proofs from before and after a trim, and a read of a trimmed version.
@@ -398,7 +410,7 @@ impl Simulation {
 
     /// Has a collector trim all replaced versions of the first key while one replica is down.
     fn require_trim(&mut self, model: &Model, Roles { replicas, .. }: Roles) -> CheckResult {
-        self.set_clocks(CLOCK_STEP)?;
+        self.set_clocks(self.client_clock_offset + CLOCK_STEP)?;
         self.crash_node(replicas[4], true);
         self.run_operation(model, Workload::collect_garbage)?;
         self.start_node(replicas[4])?;
