@@ -1,8 +1,8 @@
 //! Decides when a node commits its small writes. All of its shards commit at one *tick*, so the node signs and syncs once,
 //! and each replica gets one packet, verifies one signature, syncs once and answers with one packet.
 //!
-//! A busy node has one tick in flight at a time, so batches grow with the load and an idle node commits at once. The next
-//! tick follows the certificates closely: it carries them, and the acknowledgements of the receipts (journal/ticks.md).
+//! A busy node with distant replicas has one tick in flight at a time, so batches grow with the load and an idle node
+//! commits at once. The next tick follows the certificates closely, and carries them (journal/ticks.md).
 
 use std::collections::BTreeSet;
 
@@ -15,6 +15,9 @@ use crate::{MILLISECOND, SECOND};
 const MAX_INTERVALS: [u64; 2] = [32 * MILLISECOND, 96 * MILLISECOND];
 /// The machine's CPU utilizations at which the two apply.
 const CPU_PERCENTS: [u8; 2] = [10, 30];
+/// Below this latency, the members' CPU time is much of it. Three ticks in flight then keep them all working.
+const MIN_DISTANT_LATENCY: u64 = 24 * MILLISECOND;
+const NEAR_TICKS_IN_FLIGHT: u64 = 3;
 /// After a tick's certificates, its clients have this fraction of its latency to send their next writes.
 const GRACE_DIVISOR: u64 = 20;
 /// Timers are not more precise than this, so a shorter grace period is omitted.
@@ -34,15 +37,18 @@ pub(crate) struct CommitClock {
     /// The writes answered since the last tick, minus those that have arrived after them.
     expected_write_count: usize,
     has_new_writes: bool,
-    /// The mean time from a commit to its certificate.
+    /// Per replica group, the mean time from a commit to its certificate.
+    group_latencies: foldhash::HashMap<u64, u64>,
+    /// The highest of those among the groups that have been active since the last tick began.
     latency: u64,
     /// The shards with a certificate that their group's next commit carries.
     certified_shards: BTreeSet<(u64, ShardId)>,
 }
 
 impl CommitClock {
-    pub fn latency(&self) -> u64 {
-        self.latency
+    /// Returns the mean time from a commit of `group` to its certificate, or 0 before the first one.
+    pub fn get_latency(&self, group: u64) -> u64 {
+        self.group_latencies.get(&group).copied().unwrap_or(0)
     }
 
     /// Returns the time of the next tick, which is `now` during one.
@@ -60,13 +66,14 @@ impl CommitClock {
         self.has_new_writes = true;
     }
 
-    /// Records a commit that has waited for the tick at `now`.
-    pub fn record_tick_commit(&mut self, now: Timestamp) {
+    /// Records a commit of `group` that has waited for the tick at `now`.
+    pub fn record_tick_commit(&mut self, group: u64, now: Timestamp) {
         if self.ticked_at != now {
-            (self.ticked_at, self.uncertified_count) = (now, 0);
+            (self.ticked_at, self.uncertified_count, self.latency) = (now, 0, 0);
             (self.expected_write_count, self.has_new_writes) = (0, false);
         }
         self.uncertified_count += 1;
+        self.latency = self.latency.max(self.get_latency(group));
     }
 
     /// Records the certificate of such a commit, which was signed at `signed_at` and answers `write_count` writes.
@@ -80,9 +87,11 @@ impl CommitClock {
 
     /// Records the certificate of any commit of `shard`.
     pub fn record_certificate(&mut self, group: u64, shard: ShardId, latency: u64) {
-        // A stall must not lengthen later handovers, so the mean falls at once.
+        // A stall must not delay the commits after it, so the mean falls at once.
         let latency = latency.min(SECOND);
-        self.latency = latency.min((self.latency + latency) / 2);
+        let mean = self.group_latencies.entry(group).or_insert(latency);
+        *mean = latency.min(mean.midpoint(latency));
+        self.latency = self.latency.max(*mean);
         self.certified_shards.insert((group, shard));
     }
 
@@ -108,6 +117,9 @@ impl CommitClock {
 
     /// Spare CPU time buys latency for the callers that miss a grace period.
     fn compute_max_interval(&self) -> u64 {
+        if self.latency < MIN_DISTANT_LATENCY {
+            return self.min_interval.max(self.latency / NEAR_TICKS_IN_FLIGHT);
+        }
         let ([idle_percent, busy_percent], [idle_interval, busy_interval]) = (CPU_PERCENTS, MAX_INTERVALS);
         let excess_percent = u64::from(self.cpu_percent.clamp(idle_percent, busy_percent) - idle_percent);
         let increase =
@@ -127,7 +139,8 @@ mod tests {
     /// Returns the clock of a busy machine, whose tick at [`START_TIME`] has two commits in flight.
     fn create_busy_clock() -> CommitClock {
         let mut clock = CommitClock { cpu_percent: 50, ..CommitClock::default() };
-        (0..2).for_each(|_| clock.record_tick_commit(START_TIME));
+        clock.record_certificate(0, ShardId::default(), LATENCY);
+        (0..2).for_each(|group| clock.record_tick_commit(group, START_TIME));
         clock
     }
 
@@ -161,6 +174,16 @@ mod tests {
             CommitClock { cpu_percent, ..create_busy_clock() }.get_tick_time(START_TIME + 1) - START_TIME
         });
         assert_eq!(intervals.map(|interval| interval / MILLISECOND), [32, 32, 64, 96, 96]);
+    }
+
+    #[test]
+    fn only_ticks_of_near_groups_overlap_on_a_busy_machine() {
+        let (mut clock, now) = (create_busy_clock(), START_TIME + SECOND);
+        clock.record_certificate(1, ShardId::default(), 3 * MILLISECOND);
+        for (group, expected) in [(1, MILLISECOND), (0, MAX_INTERVALS[1])] {
+            clock.record_tick_commit(group, now);
+            assert_eq!(clock.get_tick_time(now + 1), now + expected);
+        }
     }
 
     #[test]

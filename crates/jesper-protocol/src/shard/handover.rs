@@ -28,7 +28,8 @@ impl LocalShard {
             && writer.has_commits_in_flight()
             && !writer.is_stalled(context)
         {
-            let (received_at, timeout) = (context.now, context.commit_clock.latency());
+            let (received_at, timeout) =
+                (context.now, context.commit_clock.get_latency(self.shard.descriptor.slot.id));
             writer.deferred_prepare = Some(DeferredPrepare { candidate, term, received_at, timeout });
         } else {
             self.handle_prepare(context, candidate, term);

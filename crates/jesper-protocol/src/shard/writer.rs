@@ -194,7 +194,7 @@ impl LocalShard {
     pub fn publish_commit(&mut self, context: &mut Context, unsigned: UnsignedCommit, signature: Signature) {
         let UnsignedCommit { staged, body, tokens, is_in_tick } = unsigned;
         if is_in_tick {
-            context.commit_clock.record_tick_commit(context.now);
+            context.commit_clock.record_tick_commit(self.descriptor().slot.id, context.now);
         }
         let commit = Arc::new(Commit { head: Signed { payload: staged.head.clone(), signature }, body });
         let sequence = commit.head.counter.sequence;
