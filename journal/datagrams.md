@@ -38,6 +38,8 @@ delays an acknowledgement by 40 ms, so the last message of nearly every exchange
 With the large MTU of the scale runs, **packets fall by a quarter**: the nodes sent 7.2 datagrams and made 0.75 writes to TCP per update, and had no fallback. With an MTU of 1,500, a value of 2 KiB
 needs TCP, most packets are its segments, and the gain is 5% or, with loss, none. Splitting a write into several datagrams was not tried.
 
+Together with one commit tick per node and the other changes up to 0726a485, one run with the large MTU took 13.4 packets and 2,125 µs per update. Its put, get and range p99 were 196, 169 and 182 ms.
+
 The nodes' CPU time per update was 2,615 to 3,251 µs before and 2,871 to 3,156 µs after, which the busy host does not resolve. On loopback, with the changes of [read-path](read-path.md), there is no gain:
 
 | Alternating runs of the main job | Before | After |
