@@ -52,3 +52,18 @@ new chain would free values that it retains.
 
 It reads windows of 128 to 16,384 versions from the old end, and stops at the first version that is too young. One expiry names at most 4,096 versions, because its
 check blocks the shard's later commits: without that limit, expiring a whole million would stall as before.
+
+## Result
+
+`benchmarks/history.py BINARY depth`: a million versions, six nodes on eight cores of a machine that was overloaded by other work, built without LTO. It is **one run**, and
+the earlier code was not run beside it, so the figures above are the comparison. The changes were not measured one by one.
+
+| Operation | Time |
+|---|---|
+| `get --version` 5, 518,906 and 999,999, with the start of the command | 13, 12 and 10 ms |
+| `gc` that expires 99 versions | 0.08 s |
+| Puts at 500 a second before it: p99, maximum | 4.3 ms, 11 ms |
+| The same during it | 12 ms, 35 ms |
+
+The store's tests bound the work instead of the time: under 3,000 estimated µs per proof or expiry among 40,000 versions, where a walk takes over 80,000.
+The cost of 32 to 64 more bytes in the headers of hot keys is not measured.

@@ -53,3 +53,28 @@ Only a removed version's header leads to the chunks that an interrupted expiry h
 | **Every walk stops at the `first_version` of the header from which it started** | Chosen. It has no state. A walk that missed the rule would read a freed position, which counts as a corrupt record, so the tests require that no read fails |
 
 `_chunks` is not trimmed either: a chunk has two links, and a trim adds a third to free one.
+
+## Result
+
+`benchmarks/history.py BINARY overwrites --minutes 26 --rate 500`: 1,000 keys with Zipf weights, values of 256 bytes, a retention of 10 s. It is one **shortened** run, on a
+machine with a load average of 100 to 200. Memory and disk are sums over six nodes.
+
+| Minute | Updates | Quota, MB | Memory, MB | Disk, MB |
+|---|---|---|---|---|
+| 11, after a pass | 330,000 | 106 | 116 | 669 |
+| 14 | 420,000 | 157 | 118 | 995 |
+| 16, after a pass | 480,000 | 115 | 142 | 798 |
+| 23 | 690,000 | 233 | 144 | 1,592 |
+| 25, after a pass | 750,000 | 114 | 149 | 790 |
+
+Between the last two passes, 270,000 expired updates left no measurable quota or disk. But **the goal of a level within 5% was missed**: the passes came ever more rarely.
+A node paused for ten times a pass's duration, and the next pass then had more to remove. That diverges once removing an update takes over a tenth of the time between two.
+The pause now omits 200 µs per removed version. That change is not measured. Put p99 rose from about 50 ms to 2 to 3 s in the minutes of those large passes, which is unexplained
+beyond the machine's load. The benchmark with 30 million records at 50,000 updates a second was not run.
+
+Wrong guesses:
+
+- A test expected every expired version to be trimmed. Ages can become known in two parts, and a remainder of up to three versions then stays.
+- A store test found 190 KB left after a trim. It was the checkpoint's list of garbage, which shrinks only with the next checkpoint.
+
+A pool that commit b2f8aabb had written, with 3,000 versions of one key, was opened, extended, trimmed and restarted by hand. Its old proof still verified.
