@@ -167,7 +167,7 @@ def start_network(arguments: argparse.Namespace, network: Network, stack: contex
         "loss_share": 0,
     }
     (network.directory / "network.json").write_text(json.dumps(description))
-    command = [network.binaries / "jesper-bench", "relay", network.directory / "network.json"]
+    command = [f"{network.binaries}/jesper-bench", "relay", f"{network.directory}/network.json"]
     stack.callback(stack.enter_context(subprocess.Popen(command, pass_fds=descriptors)).kill)
 
 

@@ -154,6 +154,8 @@ fn upload_through_crashes(simulation: &mut Simulation, roles: Roles) -> CheckRes
     simulation.finish_run()
 }
 
+/// The balancer then moves a replica and a writer. Each change repeats the values in flight, and the learner gets a
+/// direct copy of each commit, but the owner still sends at most half of five copies.
 fn upload_through_split(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     limit_uplinks(simulation, BYTES_PER_SECOND)?;
     let shard = simulation.list_targets()[0].last_head.shard;
@@ -163,7 +165,7 @@ fn upload_through_split(simulation: &mut Simulation, roles: Roles) -> CheckResul
     let report = upload.finish(simulation)?;
     let is_split = simulation.require_put()?.get_saved_write().is_some_and(|saved| saved.shard.id != shard);
     ensure!(
-        is_split && report.owner_byte_percent <= 125,
+        is_split && report.owner_byte_percent <= 250,
         Robustness,
         "is_split is {is_split}; got {report:?}"
     );

@@ -1,0 +1,65 @@
+# Large values: credit, relays and references
+
+## The problem
+
+On a lab uplink of 100 Mbit/s, `sync` of four 20 MiB files saved nothing, and other processes' puts of one byte timed out. A model that tested the product found both.
+The writer sent each byte five times, inside the shard's ordered log. The client counted chunks instead of bytes, and shed its own.
+An earlier measurement at 80 ms gave 23 MB/s on 1 Gbit/s uplinks, and 79 to 91 with a prototype that relayed whole commits without authentication.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Relay whole commits | Not built. A small write still waits in the log behind the large commit, and now for a further hop: 8 s per chunk at 1 Mbit/s. Gaps, stalls and takeovers would all need to know about commits in transit |
+| Keep chunks in shards of their own | Not built. Inline values of up to 1 MiB share their keys' shards |
+| Distribute the value first, and commit references | Chosen ([design](../docs/large-values.md)). The log, receipts and recovery are unchanged, and a lost piece is an ordinary gap. It costs a large value 1.5 round trips, and a second hash |
+| A credit request per value | Not built: a round trip each, and grants that must expire. One poll per 100 ms carries credit and progress for all values |
+| Send a replica that confirms nothing a direct copy | Rejected: one liar would halve the owner's rate. It fetches from the other replicas |
+
+## Figures
+
+`benchmarks/large_values.py`, 80 ms, BBR, stores in memory, eight cores of a machine with a load of 55 to 180, no link-time optimization. Each row is one or two runs, so small differences
+mean nothing. The rates include about 1.5 s for the command's start and end.
+
+| Step, on 1 Gbit/s uplinks | File | Put, MB/s | Owner's bytes | Small puts' p50 / p99 in ms: idle; beside the upload |
+|---|---|---|---|---|
+| Before | 192 MiB | 20 | 5.02 | 112 / 141; 737 / 987 |
+| Relays and credit | 384 MiB | 29 to 34 | 1.01 | 105 / 142; 157 / 247 |
+| 24 MiB per shard instead of 4, with ample space | 512 MiB | 58 to 66 | 1.01 | 113 / 140; 172 / 329 |
+| Paced pieces, and the node's new commit clock | 768 MiB | 74 to 80 | 1.01 | 104 / 315; 118 / 352 |
+
+The link's limit is 125 MB/s, and the goal of 105 is missed. Before pacing, the window settled at 12 to 15 MiB with a latency of 150 ms, because bursts made answers late
+while the link was still idle at times. The last row's idle p99 shows that the machine disturbed that run.
+
+With unlimited uplinks and the socket buffers of `deploy/60-jesper.conf`, one run of 768 MiB on cores that other work shared gave 44 MB/s for the put, 98 for the get and 165 for the repair.
+The put and the get are far below their goals of 300 and 600. The cause was not isolated: a busy CPU also makes answers late, which shrinks the window.
+
+In the simulator at 20 Mbit/s, two seeds each, an upload of 24 MiB reached 86% of the link. With one faulty replica it reached these shares of that rate:
+
+| Fault | Rate | Owner's bytes |
+|---|---|---|
+| A relay with a twentieth of the uplink | 86% | 1.06 |
+| It corrupts every piece | 86% | 1.08 |
+| It leaves out one replica | 89% | 1.02 |
+| It declines | 87% | 1.02 |
+| A replica confirms nothing | 84% | 1.02 |
+| All five decline | 22% | 5.05 |
+
+## Wrong guesses and failures
+
+- **Relays alone gained little.** A shard's commits in flight must fit the replicas' reserve of 8 MiB, which allowed 38 MB/s. Replicas now report ample space in their answers.
+- **Eight pieces per window moved as a convoy.** All five connections finished together, and the owner idled while the relays sent. The window now has 32.
+- **A pause of 0.5 s after a decline cost 20% more bytes.** The idle relay was always the next choice. Each answer now says whether its sender would relay.
+- **False timeouts ended all relaying at 1 Mbit/s.** A relay's answers waited behind its own copies, and the backoffs only grew. Successes now shorten them.
+- **Waiting for the fifth replica made a lone put of 200 KB take 1.1 s** beside one slow replica. Up to 256 KiB now take no relay, and wait only briefly for the last two.
+- **Wider windows did not speed up a repair.** It stayed at 38 MB/s, because the kernel's send buffer of 4 MiB is the same limit. The prototype's proxy had hidden that.
+
+## What remains
+
+- If every uplink has 1 Mbit/s, a put fails in one of ten seeds (`upload_over_one_megabit`, seed 8), and another seed fell to 22 kB/s with 3.5 owner bytes per byte. A fetch on such a link delays pieces, which causes further fetches.
+- A split makes the client send that shard's held values again: 13% of an upload of 24 MiB. With the moves that follow it the owner sends 1.4 to 2.1 bytes
+  per byte, because learners get direct copies. The scenario's first limit of 1.25 covered only the split, and is now 2.5.
+- A client uplink of 1 Mbit/s with a queue of 12.5 kB still times out (`put_times_out_behind_short_queue`).
+- Gets over a link of 10 Mbit/s that all nodes share now time out after a fast upload (`concurrent_gets_fail_on_slow_link`). Five of six runs passed without audits or after a
+  restart of the nodes, and the sixth was stopped. So audit answers probably take the link, on connections that relaying has left with a high BBR estimate.
+- The client still has the transfer clock, for downloads and to see bytes leave.
