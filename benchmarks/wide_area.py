@@ -29,7 +29,9 @@ RELAY_CORE_COUNT = 4
 START_DELAY_SECONDS = 10
 # This script performs the step `cut-site SECONDS`, and the machines only take a sample.
 CUT_SITE_PATTERN = re.compile(r"(\d+) +cut-site +(\d+)")
-POOL_LIMITS = "split_byte_count=2000000000 split_updates_per_second=300 repair_bytes_per_second=20000000"
+POOL_LIMITS = {"split_byte_count": 2 * 10**9, "split_updates_per_second": 300, "repair_bytes_per_second": 20 * 10**6}
+# The plan `growth` has no set-up, and the default size limits divided by 1,000.
+GROWTH_LIMITS = POOL_LIMITS | {"split_record_count": 1000, "split_byte_count": 17_179_869}
 
 
 def main() -> None:
@@ -156,11 +158,12 @@ def change_cut_routes(arguments: argparse.Namespace, namespaces: list[str], acti
 
 def build_machine_command(arguments: argparse.Namespace, directory: Path, start_time: int) -> list[str]:
     """Returns the command line that all machines share."""
-    plan = (PLAN_DIRECTORY / "setup.plan").read_text() + arguments.plan.read_text()
+    is_growth, rate = arguments.plan.stem == "growth", arguments.rate * arguments.servers
+    plan = ("" if is_growth else (PLAN_DIRECTORY / "setup.plan").read_text()) + arguments.plan.read_text()
     plan, cut_count = CUT_SITE_PATTERN.subn(r"\1 sample", plan)
-    (directory / "plan").write_text(plan.replace("RATE", str(arguments.rate * arguments.servers)))
+    (directory / "plan").write_text(re.sub(r"(?:(\d+)\*)?RATE", lambda match: str(int(match[1] or 1) * rate), plan))
     node_count = arguments.nodes_per_server * arguments.servers // arguments.labs
-    limits = " ".join(f"--limit {limit}" for limit in POOL_LIMITS.split())
+    limits = " ".join(f"--limit {name}={value}" for name, value in (GROWTH_LIMITS if is_growth else POOL_LIMITS).items())
     site_starts = [(site * arguments.clients, site * arguments.labs) for site in range(SITE_COUNT)]
     # Without site caps, a site can hold the quorum of another site's shard.
     lab_sites = "--lab-sites " + ",".join(str(lab // SITE_COUNT) for _, lab in site_starts) if cut_count else ""

@@ -61,6 +61,7 @@ def main() -> None:
             print_owners(report, intervals)
     if arguments.brief and rows:
         print_table(rows)
+    print_outages(arguments.directory, machines[0])
     print_checks(arguments.directory)
 
 
@@ -109,6 +110,28 @@ def print_table(rows: list[dict[str, str]]) -> None:
     widths = {name: max(len(row[name]) for row in headings + rows) for name in rows[0]}
     for row in headings + rows:
         print(*(value.rjust(widths[name]) for name, value in row.items()))
+
+
+def print_outages(directory: Path, samples: list[Json]) -> None:
+    """Prints the share of the shards and of the puts without a quorum, beside the prediction."""
+    for sample in samples:
+        if parts := load_results(directory, f"report-{sample['phase']}-outage"):
+            report = merge_reports(parts)
+            count, total_count = report["unwritable_shard_count"], report["shard_count"]
+            print(
+                f"{sample['phase']}: {count} of {total_count} shards cannot save updates,"
+                f" {count / (total_count or math.nan):.2%}; predicted {report['predicted_unwritable_share']:.2%}"
+            )
+        parts = load_results(directory, f"report-{sample['phase']}")
+        if any(part.get("outage") for part in parts):
+            rows = merge_reports(parts)["outage"]
+            counts = {name: rows.get(f"put {name} quorum", {}).get("counts", {}) for name in ["with", "without"]}
+            totals = {name: sum(statuses.values()) for name, statuses in counts.items()}
+            print(
+                f"{sample['phase']}: {totals['without'] / (sum(totals.values()) or math.nan):.2%} of the outage's puts"
+                " had no quorum; refused:",
+                ", ".join(f"{counts[name].get('refused', 0)} of {totals[name]} {name} one" for name in counts),
+            )
 
 
 def print_checks(directory: Path) -> None:
@@ -165,8 +188,6 @@ def print_report(report: Json, part_count: int) -> None:
         f"{part_count} parts, {seconds:.0f} s,{sizes} {saved_megabytes:.0f} MB saved at"
         f" {saved_megabytes / seconds:.0f} MB/s, {report['tasks']['accepted']} tasks accepted"
     )
-    if report["unwritable_shard_count"]:
-        print(f"  {report['unwritable_shard_count']} shards cannot save updates")
     for name, distribution in (report["operations"] | report["outage"] | report["evidence"]).items():
         latencies = "/".join(str(distribution[f"{key}_us"] // 1000) for key in ["p50", "p99", "p999", "max"])
         print(f"  {name}: p50/p99/p99.9/max {latencies} ms, {distribution['counts']}")

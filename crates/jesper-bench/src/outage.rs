@@ -47,6 +47,12 @@ impl Outage {
     }
 }
 
+/// Returns the probability that three replicas are down, or two and the writer, if each node is down with `down_share`.
+pub fn predict_unwritable_share(down_share: f64) -> f64 {
+    let [down, up] = [down_share, 1.0 - down_share];
+    1.0 - up.powi(5) - 5.0 * down * up.powi(4) - 10.0 * down.powi(2) * up.powi(3) * up
+}
+
 fn has_quorum(
     membership: &Membership,
     descriptor: &Descriptor,
@@ -69,6 +75,12 @@ mod tests {
     use jesper_types::GeneratedPool;
 
     use super::*;
+
+    #[test]
+    fn a_tenth_of_the_nodes_stops_one_shard_in_63() {
+        let per_100_000 = [0.0, 0.1, 1.0].map(|share| (1e5 * predict_unwritable_share(share)).round());
+        assert_eq!(per_100_000, [0.0, 1585.0, 1e5]);
+    }
 
     #[test]
     fn a_shard_needs_four_replicas_or_three_and_its_writer_and_an_update_needs_the_owner() {

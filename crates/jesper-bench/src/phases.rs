@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, block_in_place};
 
 use crate::check::{CheckOptions, check_history};
 use crate::executor::PoolExecutor;
-use crate::outage::Outage;
+use crate::outage::{Outage, predict_unwritable_share};
 use crate::pool::{Pool, PoolOptions};
 use crate::presplit::{divide_groups, split_key_spaces};
 use crate::report::{Report, TaskCounts};
@@ -177,6 +177,7 @@ async fn run_phase(
     let (pool, workload) = (&executor.pool, &phase.workload);
     tokio::time::sleep(Duration::from_micros(start_us.saturating_sub(get_time_us()))).await;
     let (mut history, mut shard_count, mut unwritable_count) = (Vec::new(), 0, 0);
+    let mut predicted_share = 0.0;
     if matches!(phase.step, Step::Split | Step::Preload) {
         let namespaces = workload.list_writing_labs().map(|lab| (lab, &*workload.namespace));
         if let Err(error) = executor.create_namespaces(namespaces.collect()).await {
@@ -210,6 +211,8 @@ async fn run_phase(
             let membership = pool.get_observer().get_membership();
             let is_down = |node: &_| phase.down.contains(&membership.get_node_name(node));
             let nodes = Vec::from_iter(membership.list_nodes().filter(is_down));
+            predicted_share =
+                predict_unwritable_share(nodes.len() as f64 / membership.list_nodes().count() as f64);
             pool.outage.add_nodes(&nodes);
             tokio::time::sleep(workload.duration).await;
             pool.outage.remove_nodes(&nodes);
@@ -229,7 +232,7 @@ async fn run_phase(
     let mut report = block_in_place(|| Report::from_history(&history, start_us, timeout_us));
     (report.duration_seconds, report.shard_count) =
         (finish_us.saturating_sub(start_us) as f64 / 1e6, shard_count);
-    report.unwritable_shard_count = unwritable_count;
+    (report.unwritable_shard_count, report.predicted_unwritable_share) = (unwritable_count, predicted_share);
     if phase.step == Step::Run {
         let slowest = block_in_place(|| sample_slowest_operations(&history, timeout_us));
         write_result(output_directory, &format!("{}-slowest", phase.name), &slowest)?;

@@ -39,6 +39,9 @@ pub struct Report {
     /// For an `outage` phase: the shards without a quorum or without a running node of their owner.
     #[serde(default)]
     pub unwritable_shard_count: usize,
+    /// Their expected share, if the same share of the nodes failed independently.
+    #[serde(default)]
+    pub predicted_unwritable_share: f64,
     pub saved_value_bytes: u64,
     pub operations: BTreeMap<String, Distribution>,
     /// The updates of each owner.
@@ -202,6 +205,8 @@ impl Merge for Report {
         self.timeline.merge_part(other.timeline);
         self.evidence.merge_part(other.evidence);
         self.burst.merge_part(other.burst);
+        self.predicted_unwritable_share =
+            self.predicted_unwritable_share.max(other.predicted_unwritable_share);
         self.outage.merge_part(other.outage);
         if let Some(counts) = other.tasks {
             let tasks = self.tasks.get_or_insert_default();
