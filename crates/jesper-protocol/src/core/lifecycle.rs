@@ -271,6 +271,7 @@ impl Core {
         let moved = Refusal::Moved(vec![succession.clone()]);
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);
         let recovery = std::mem::take(&mut parent.recovery);
+        let nonces = parent.get_parent_nonces();
         parent.close(context, &moved);
         self.ages.replace_shard(&mut context.ledger, &id, successors);
         context.ledger.derive_successors(&id, &succession.seal.successors);
@@ -286,6 +287,7 @@ impl Core {
             let mut local = LocalShard::open(context, &self.gossip, shard.clone());
             local.delegation = delegation.filter(|_| shard.descriptor.slot.id == slot_id);
             local.recovery.inherit_checks(&mut context.ledger, shard, &recovery);
+            local.inherit_nonces(&nonces);
             // Only the process that signed the seal continues its term.
             let term = succession.certificate.head().counter.term;
             if writer_term.is_some_and(|own| own == term || !is_enforced(Rule::SignerContinuesTerm)) {

@@ -8,15 +8,30 @@ use crate::{
     message::{ReceiptConfirmation, ShardMessage},
 };
 
-/// A member's nonce changes when it opens the shard, and when it answers a replica's comparison. A receipt is timely if
-/// the writer knew its nonce when it signed the head.
+/// A member's nonce changes when it opens the shard other than from its parent, and when it answers a replica's
+/// comparison. A receipt is timely if the writer knew its nonce when it signed the head.
+#[derive(Clone, Copy)]
 pub(super) struct ComparisonNonces {
     pub own: u64,
     /// The last one received from each replica.
     pub replicas: [Option<u64>; REPLICA_COUNT],
 }
 
+/// The nonces of a sealed shard, with the replicas to which they belong.
+pub(crate) struct ParentNonces(ComparisonNonces, [Member; REPLICA_COUNT]);
+
 impl LocalShard {
+    pub fn get_parent_nonces(&self) -> ParentNonces {
+        ParentNonces(self.comparison_nonces, self.descriptor().replicas)
+    }
+
+    /// A seal is neither a restart nor a comparison, so the first commit after it needs no confirmation.
+    pub fn inherit_nonces(&mut self, ParentNonces(nonces, members): &ParentNonces) {
+        let find_nonce = |member| nonces.replicas[members.iter().position(|other| *other == member)?];
+        self.comparison_nonces =
+            ComparisonNonces { own: nonces.own, replicas: self.descriptor().replicas.map(find_nonce) };
+    }
+
     pub(super) fn record_comparison_nonce(&mut self, from: NodeId, nonce: u64) {
         if let Some(index) = self.find_node_index(&from) {
             self.comparison_nonces.replicas[index] = Some(nonce);

@@ -17,6 +17,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restart_signer_in_successor,
     certify_seal_in_two_terms,
     read_from_replaced_replicas,
+    write_in_one_round_trip_after_split,
 ];
 
 /// The next term adopts the seal, and certifying its term start certifies the seal.
@@ -94,6 +95,23 @@ pub fn read_from_replaced_replicas(
     simulation.connect_only(&replicas[1..]);
     simulation.drop_messages_to(&replicas, |_| true);
     simulation.try_get()?;
+    simulation.finish_run()
+}
+
+/// The successors inherit their parent's comparison nonces, so their first receipts need no confirmation.
+fn write_in_one_round_trip_after_split(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation.require_put()?;
+    let request_count = simulation
+        .count_shard_messages(|_, message| matches!(message, ShardMessage::RequestReceiptConfirmation(_)));
+    split_first_shard(simulation, writers[0])?;
+    let is_in_successor =
+        simulation.require_put()?.get_saved_write().is_some_and(|saved| saved.shard.base().is_some());
+    let request_count = request_count.get();
+    ensure!(is_in_successor, Robustness, "the shard has not split");
+    ensure!(request_count == 0, Robustness, "the writer requested {request_count} confirmations");
     simulation.finish_run()
 }
 
