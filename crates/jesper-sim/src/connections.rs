@@ -154,8 +154,7 @@ impl Simulation {
                 (Endpoint::Node(index), _) => {
                     self.nodes[index].usage.network_bytes += byte_count as u64;
                     self.nodes[index].usage.packets += packet_count as u64;
-                    let machine = &mut self.machines[self.nodes[index].machine];
-                    machine.occupy_core(self.scheduler.now, packet_count as u64 * machine.packet_us);
+                    self.machines[self.nodes[index].machine].uncharged_packet_count += packet_count as u64;
                 }
                 (Endpoint::Client(client), Endpoint::Node(node)) => {
                     let (environment, connection) =

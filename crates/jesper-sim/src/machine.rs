@@ -34,6 +34,8 @@ pub struct Machine {
     pub slowdown: u64,
     /// The CPU time that each packet takes outside the nodes.
     pub packet_us: u64,
+    /// The machine's next iteration takes their time, so that the processes keep their order in waiting for a core.
+    pub uncharged_packet_count: u64,
     pub uplink: Line,
     pub downlink: Line,
     /// Of each process on the machine.
@@ -80,6 +82,7 @@ impl Machine {
             busy_us: 0,
             slowdown: 1,
             packet_us: 0,
+            uncharged_packet_count: 0,
             uplink: line,
             downlink: line,
             queue_limits: QueueLimits::DEFAULT,
@@ -98,11 +101,12 @@ impl Machine {
         self.core_free_times.iter().copied().min().unwrap_or(0)
     }
 
-    /// Appends work of `cpu_us` to that of the first free core, and returns when it ends.
+    /// Starts work of `cpu_us` on a free core, and returns when it ends.
     pub fn occupy_core(&mut self, now: Timestamp, cpu_us: u64) -> Timestamp {
         let Some(free_at) = self.core_free_times.iter_mut().min() else { return now };
+        let cpu_us = cpu_us + std::mem::take(&mut self.uncharged_packet_count) * self.packet_us;
         self.busy_us += cpu_us * self.slowdown;
-        *free_at = now.max(*free_at) + cpu_us * self.slowdown;
+        *free_at = now + cpu_us * self.slowdown;
         *free_at
     }
 
