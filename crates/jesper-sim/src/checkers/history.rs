@@ -7,18 +7,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_client::{Consistency, Error, ProvedPage};
 use jesper_types::{
-    Key, LabId, Membership, Operation, RECEIPTS_NAMESPACE, RecordHeader, Verifier,
+    Key, LabId, Membership, Operation, RECEIPTS_NAMESPACE, RecordHeader, RequestId, Verifier,
     work::verify_receipt_record,
 };
 
 use super::{CheckResult, ensure};
 use crate::{
-    client::{Action, Call, Outcome, Read},
+    client::{Action, Call, Outcome, Read, Write},
     config::Threat,
 };
 
 /// Each written key's links, oldest first.
 pub type Chains = BTreeMap<(LabId, Key), Vec<RecordHeader>>;
+type ChainEntry<'a> = (&'a (LabId, Key), &'a Vec<RecordHeader>);
+/// The calls with each request id, by their index in the history.
+type WritesById<'a> = BTreeMap<RequestId, Vec<(usize, &'a Write)>>;
 
 /// The fact that a call saw the first `length` links of one key's chain.
 struct Observation {
@@ -37,8 +40,21 @@ pub fn check_history(
     membership: &Membership,
     verifier: &Verifier,
 ) -> CheckResult {
-    for ((owner, key), chain) in chains {
-        let mut observations = list_observations(history, *owner, key, chain)?;
+    let chains = Vec::from_iter(chains);
+    let (mut calls_by_key, mut writes_by_id) = (BTreeMap::<_, Vec<_>>::new(), WritesById::new());
+    for (index, call) in history.iter().enumerate() {
+        if let Some(write) = call.get_write() {
+            calls_by_key.entry((call.owner, &write.key)).or_default().push(index);
+            writes_by_id.entry(write.request_id).or_default().push((index, write));
+        } else if let Some(page) = call.get_page() {
+            for ((_, key), _) in list_covered_chains(&chains, call.owner, page) {
+                calls_by_key.entry((call.owner, key)).or_default().push(index);
+            }
+        }
+    }
+    for &((owner, key), chain) in &chains {
+        let call_indexes = calls_by_key.remove(&(*owner, key)).unwrap_or_default();
+        let mut observations = list_observations(history, call_indexes, key, chain)?;
         let mut request_ids = BTreeSet::new();
         for (position, link) in chain.iter().enumerate() {
             ensure!(
@@ -47,7 +63,7 @@ pub fn check_history(
                 "one request wrote {key:?} twice, again at {}",
                 link.counter
             );
-            let call_index = check_link(history, link, chain[..position].last())?;
+            let call_index = check_link(history, &writes_by_id, link, chain[..position].last())?;
             observations.push(Observation {
                 call_index,
                 end_index: usize::MAX,
@@ -67,18 +83,19 @@ pub fn check_history(
         check_order(history, key, &observations, threat != Threat::AllReplicasLie)?;
     }
     history.iter().enumerate().try_for_each(|(index, call)| {
-        call.get_page().map_or(Ok(()), |page| check_page(index, call, page, chains, threat))
+        call.get_page().map_or(Ok(()), |page| check_page(index, call, page, &chains, threat))
     })
 }
 
 /// Checks that a client requested `link` and was not told that it failed. Returns that request's first call.
-fn check_link(history: &[Call], link: &RecordHeader, previous: Option<&RecordHeader>) -> CheckResult<usize> {
+fn check_link(
+    history: &[Call],
+    writes_by_id: &WritesById,
+    link: &RecordHeader,
+    previous: Option<&RecordHeader>,
+) -> CheckResult<usize> {
     let RecordHeader { key, counter, .. } = link;
-    let attempts: Vec<_> = (history.iter().enumerate())
-        .filter_map(|(index, call)| {
-            Some((index, call.get_write().filter(|write| write.request_id == link.request_id)?))
-        })
-        .collect();
+    let attempts = writes_by_id.get(&link.request_id).map_or(&[][..], Vec::as_slice);
     ensure!(!attempts.is_empty(), Authenticity, "no client requested {key:?} at {counter}");
     let (index, write) = attempts[0];
     let has_requested_effect = match &write.operation {
@@ -105,15 +122,13 @@ fn check_link(history: &[Call], link: &RecordHeader, previous: Option<&RecordHea
 
 fn list_observations(
     history: &[Call],
-    owner: LabId,
+    call_indexes: Vec<usize>,
     key: &Key,
     chain: &[RecordHeader],
 ) -> CheckResult<Vec<Observation>> {
     let mut observations = Vec::new();
-    for (call_index, call) in history.iter().enumerate() {
-        if call.owner != owner || call.get_write().is_some_and(|write| write.key != *key) {
-            continue;
-        }
+    for call_index in call_indexes {
+        let call = &history[call_index];
         let mut end_index = call.end_index;
         let length = match &call.outcome {
             Some(Outcome::Saved(saved)) => {
@@ -127,9 +142,7 @@ fn list_observations(
                 );
                 length
             }
-            Some(Outcome::Page(page)) if page.covered.contains(key.as_bytes()) => {
-                count_visible_links(chain, page)
-            }
+            Some(Outcome::Page(page)) => count_visible_links(chain, page),
             Some(Outcome::Failed(Error::Conflict { version })) => {
                 let length = chain.partition_point(|link| link.version <= *version);
                 let current = chain[..length].last();
@@ -182,7 +195,26 @@ fn check_order(
     Ok(())
 }
 
-fn check_page(index: usize, call: &Call, page: &ProvedPage, chains: &Chains, threat: Threat) -> CheckResult {
+/// `chains` is sorted by owner and key.
+fn list_covered_chains<'a>(
+    chains: &[ChainEntry<'a>],
+    owner: LabId,
+    page: &ProvedPage,
+) -> impl Iterator<Item = ChainEntry<'a>> {
+    let first_index =
+        chains.partition_point(|((other, key), _)| (*other, key.as_bytes()) < (owner, &page.covered.start));
+    let is_covered =
+        move |((other, key), _): &ChainEntry| *other == owner && page.covered.contains(key.as_bytes());
+    chains[first_index..].iter().copied().take_while(is_covered)
+}
+
+fn check_page(
+    index: usize,
+    call: &Call,
+    page: &ProvedPage,
+    chains: &[ChainEntry],
+    threat: Threat,
+) -> CheckResult {
     let Action::Read(read, options) = &call.action else { return Ok(()) };
     // The history of a forked shard stays readable, without a quorum.
     let may_be_stale = options.consistency == Consistency::AllowStale
@@ -200,9 +232,7 @@ fn check_page(index: usize, call: &Call, page: &ProvedPage, chains: &Chains, thr
     };
     ensure!(is_covered, CompleteRanges, "the page of call {index} covers only {:?}", page.covered);
     let link_limit = if matches!(read, Read::History(_)) { usize::MAX } else { 1 };
-    let expected: Vec<_> = chains
-        .iter()
-        .filter(|((owner, key), _)| *owner == call.owner && page.covered.contains(key.as_bytes()))
+    let expected: Vec<_> = list_covered_chains(chains, call.owner, page)
         .flat_map(|(_, chain)| chain[..count_visible_links(chain, page)].iter().rev().take(link_limit))
         .filter(|link| {
             (link.is_live || includes_deleted)
