@@ -25,6 +25,8 @@ const SETTLING_TIMEOUT: u64 = 600 * SECOND;
 pub struct Load {
     /// Per owner.
     pub updates_per_second: Vec<f64>,
+    /// Whether each lab makes gets in proportion to its puts. Otherwise all make equally many.
+    pub has_weighted_readers: bool,
     /// Each owner with its clients' indexes.
     owners: Vec<(LabId, Vec<usize>)>,
     /// The history index and start time of each call since the last report.
@@ -61,6 +63,7 @@ impl Load {
         let scale = updates_per_second as f64 / weights.clone().sum::<f64>();
         let mut load = Self {
             updates_per_second: weights.map(|weight| weight * scale).collect(),
+            has_weighted_readers: false,
             owners: labs.iter().map(|lab| (lab.id, Vec::new())).collect(),
             calls: Vec::new(),
             initial_totals: Totals::read(simulation),
@@ -104,8 +107,11 @@ impl Load {
             let (owner, owner_clients) = &self.owners[simulation.rng.sample(&shares)];
             let key = create_key(simulation.rng.random_range(0..simulation.config.key_count));
             let (clients, action) = if simulation.rng.random_range(0..=PUTS_PER_GET) == 0 {
-                let (_, clients) = &self.owners[simulation.rng.random_range(0..self.owners.len())];
-                (clients, Action::Read(Read::Get(key), ReadOptions::default()))
+                let reader_index = match self.has_weighted_readers {
+                    true => simulation.rng.sample(&shares),
+                    false => simulation.rng.random_range(0..self.owners.len()),
+                };
+                (&self.owners[reader_index].1, Action::Read(Read::Get(key), ReadOptions::default()))
             } else {
                 (owner_clients, Action::Write(simulation.create_sized_put(key, VALUE_BYTES)))
             };

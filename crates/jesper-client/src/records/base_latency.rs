@@ -1,57 +1,60 @@
-//! Finds out whether a shard's slow writes wait in a queue, or for slow disks or links.
+//! Estimates the latency that a group's writes would have without queues, which slow disks or long paths raise.
 //!
-//! Only a queue's latency grows with the writes in flight. Once two periods at the lowest limit are equally slow, the
-//! limit therefore doubles each period for as long as the latency stays the same (journal/outages.md).
+//! A client cannot tell those from a queue that many other clients keep full. The estimate therefore falls at once and
+//! rises late, so that a lasting overload lengthens the queues only slowly (journal/overload.md).
 
-use super::window::MIN_LIMIT;
+use jesper_types::Timestamp;
 
-/// The periods at the lowest limit without a doubling, after a prompt write or a doubling that only lengthened a queue.
-const BACKOFF_PERIOD_COUNT: u32 = 32;
-/// A write within this time shows that neither disks nor links are slow.
-const PROMPT_WRITE_US: u64 = 250_000;
+/// The estimate rises to the lowest latency of a period in which every write exceeds it.
+const PERIOD_US: u64 = 60_000_000;
+/// A shorter period suffices if they all exceed it by this factor, which a window that limits its queue prevents.
+const SHORT_PERIOD_US: u64 = 5_000_000;
+const SHORT_PERIOD_FACTOR: u64 = 3;
+/// Lower latencies count as this one.
+const MIN_LATENCY_US: u64 = 500_000;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct BaseLatency {
-    /// The latency that no lower limit would reduce, or 0.
-    pub latency_us: u64,
-    /// A period is one limit's worth of saved writes.
-    write_count: usize,
-    total_us: u64,
-    previous_mean_us: u64,
-    skipped_period_count: u32,
+    latency_us: Option<u64>,
+    /// For each of the two periods, its start and its lowest latency.
+    periods: [Option<(Timestamp, u64)>; 2],
 }
 
 impl BaseLatency {
-    /// Records a saved write that was sent as the last of `in_flight_count`, and returns the new limit.
-    pub fn record_write(&mut self, limit: usize, in_flight_count: usize, latency_us: u64) -> usize {
-        // A write waits for between one and two fsyncs, so a shorter one shows that the disks are faster again.
-        self.latency_us = self.latency_us.min(2 * latency_us);
-        if latency_us < PROMPT_WRITE_US {
-            (self.latency_us, self.skipped_period_count) = (0, BACKOFF_PERIOD_COUNT);
-        }
-        if (limit / 2 + 1..=limit).contains(&in_flight_count) {
-            (self.write_count, self.total_us) = (self.write_count + 1, self.total_us + latency_us);
-        }
-        if self.write_count < limit { limit } else { self.finish_period(limit) }
+    pub fn get_latency(&self) -> u64 {
+        self.latency_us.unwrap_or(MIN_LATENCY_US)
     }
 
-    fn finish_period(&mut self, limit: usize) -> usize {
-        let mean_us = std::mem::take(&mut self.total_us) / std::mem::take(&mut self.write_count) as u64;
-        let is_steady =
-            std::mem::replace(&mut self.previous_mean_us, mean_us).abs_diff(mean_us) <= mean_us / 4;
-        if limit == MIN_LIMIT {
-            self.skipped_period_count = self.skipped_period_count.saturating_sub(1);
-            self.latency_us = if is_steady && self.skipped_period_count == 0 { mean_us } else { 0 };
+    pub fn record_latency(&mut self, now: Timestamp, latency_us: u64) {
+        let latency_us = latency_us.max(MIN_LATENCY_US);
+        let base_us = *self.latency_us.insert(self.latency_us.map_or(latency_us, |old| old.min(latency_us)));
+        for (index, (duration, factor)) in
+            [(PERIOD_US, 1), (SHORT_PERIOD_US, SHORT_PERIOD_FACTOR)].into_iter().enumerate()
+        {
+            let (started_at, min_us) = self.periods[index].unwrap_or((now, latency_us));
+            self.periods[index] =
+                (latency_us > factor * base_us).then_some((started_at, min_us.min(latency_us)));
+            if let Some((_, min_us)) = self.periods[index].filter(|_| now >= started_at + duration) {
+                *self = Self { latency_us: Some(min_us), ..Self::default() };
+                return;
+            }
         }
-        if self.latency_us == 0 {
-            limit
-        } else if mean_us <= self.latency_us * 3 / 2 {
-            2 * limit
-        } else if limit / 2 > MIN_LIMIT {
-            limit / 2
-        } else {
-            (self.latency_us, self.skipped_period_count) = (0, BACKOFF_PERIOD_COUNT);
-            MIN_LIMIT
-        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn estimate_falls_at_once_and_rises_after_a_minute_or_soon_after_a_large_step() {
+        let mut base = BaseLatency::default();
+        let samples =
+            [(0, 100), (1, 1200), (60, 1100), (61, 1300), (62, 600), (63, 2000), (67, 1900), (68, 2100)];
+        let estimates = samples.map(|(seconds, latency_ms)| {
+            base.record_latency(seconds * 1_000_000, latency_ms * 1000);
+            base.get_latency() / 1000
+        });
+        assert_eq!(estimates, [500, 500, 500, 1100, 600, 600, 600, 1900]);
     }
 }

@@ -17,14 +17,13 @@ use jesper_types::{
 };
 
 use super::membership::{CONFIRMING_LAB_COUNT, MembershipResponses};
-use super::{Environment, LinkError, RecordClient, view::Route};
+use super::{Environment, LinkError, RecordClient, discovery_limits::DiscoveryCause, view::Route};
 use crate::{NodeOutcome, NodeOutcomes, Violation};
 
-/// One process asks for a shard's routes and the membership at most once per interval. It doubles in an outage.
-const MIN_DISCOVERY_INTERVAL_US: u64 = 200_000;
-const MAX_DISCOVERY_INTERVAL_US: u64 = 1_600_000;
 const MIN_BACKOFF_US: u64 = 10_000;
 const MAX_BACKOFF_US: u64 = 400_000;
+/// In an outage, a read asks the running members again this rarely. It ends with the unreachable members' return.
+const OUTAGE_BACKOFF_US: u64 = 4_000_000;
 /// With an exhausted retry budget, a request that was refused for overload waits this much longer.
 const UNBUDGETED_RETRY_DELAY_US: u64 = 2_000_000;
 /// While transfers delay a request, the interval between its wake-ups doubles up to this time.
@@ -79,12 +78,6 @@ pub(super) enum Event<P> {
     /// The shard has verified successors or is abandoned, so the operation must be routed again.
     Sealed,
     Deadline,
-}
-
-#[derive(Default)]
-pub(super) struct DiscoveryBackoff {
-    next_at: Timestamp,
-    interval: u64,
 }
 
 enum Input {
@@ -193,21 +186,26 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             {
                 self.request_membership(node);
             }
+            NodeOutcome::Refused(Refusal::UnknownShard) => {
+                self.discover_changes(DiscoveryCause::OutdatedRoute)
+            }
             // Members that a partition cuts off do not know that the shard has moved or has another writer.
             NodeOutcome::Unreachable(_)
             | NodeOutcome::Refused(
-                Refusal::UnknownShard
-                | Refusal::Unavailable(_)
-                | Refusal::OutcomeUnknown(_)
-                | Refusal::CatchingUp,
-            ) => self.start_discovery(),
+                Refusal::Unavailable(_) | Refusal::OutcomeUnknown(_) | Refusal::CatchingUp,
+            ) => self.discover_changes(DiscoveryCause::FailedMember),
             _ => {}
         }
     }
 
-    /// Asks a node of the owner, a node of any lab and a responsive member whether the shard or the membership has changed.
+    /// Call it when the operation expects no reply that would complete it.
     pub fn start_discovery(&mut self) {
-        if !self.route.discovery.lock().try_start(self.now) {
+        self.discover_changes(DiscoveryCause::BlockedOperation);
+    }
+
+    /// Asks a node of the owner, a node of any lab and a responsive member whether the shard or the membership has changed.
+    fn discover_changes(&mut self, cause: DiscoveryCause) {
+        if !self.route.discovery.lock().try_start(self.now, cause, &self.client.view().discovery_budget) {
             return;
         }
         let writers = self.membership.list_writers(&self.route.shard.descriptor);
@@ -229,7 +227,10 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     /// Returns a time for the next attempt after `failure_count` failures, with jitter.
     /// An overload refusal is charged to the retry budget.
     pub fn compute_retry_time(&self, failure_count: u32, answer: &NodeOutcome) -> Timestamp {
-        let backoff = (MIN_BACKOFF_US << failure_count.min(16)).min(MAX_BACKOFF_US) / 2;
+        let is_unavailable = self.is_read && matches!(answer, NodeOutcome::Refused(Refusal::Unavailable(_)));
+        let min_backoff =
+            if is_unavailable && self.route.read_breaker.is_open() { OUTAGE_BACKOFF_US } else { 0 };
+        let backoff = (MIN_BACKOFF_US << failure_count.min(16)).min(MAX_BACKOFF_US).max(min_backoff) / 2;
         let hint = match answer {
             NodeOutcome::Refused(Refusal::Overloaded { retry_after_ms }) => {
                 let delay =
@@ -373,22 +374,15 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     /// A failed discovery changes nothing: the members' own answers explain a refusal.
     fn handle_discovery(&mut self, sender: LabId, result: Result<Response, LinkError>) {
         match result {
-            Ok(Response::Routes(successions)) => drop(self.add_successions(&successions)),
+            Ok(Response::Routes(successions)) => {
+                let _ = self.add_successions(&successions);
+                if self.client.view().is_sealed(&self.route.shard.id) {
+                    self.client.view().discovery_budget.refill();
+                }
+            }
             Ok(Response::Membership(updates)) => self.handle_membership(sender, updates),
             _ => {}
         }
-    }
-}
-
-impl DiscoveryBackoff {
-    fn try_start(&mut self, now: Timestamp) -> bool {
-        if now < self.next_at {
-            return false;
-        }
-        let interval = if now < self.next_at + MAX_DISCOVERY_INTERVAL_US { 2 * self.interval } else { 0 };
-        self.interval = interval.clamp(MIN_DISCOVERY_INTERVAL_US, MAX_DISCOVERY_INTERVAL_US);
-        self.next_at = now + self.interval;
-        true
     }
 }
 

@@ -13,6 +13,9 @@ use super::{DEFAULT_TIMEOUT, Environment, RecordClient};
 const SERVICE_PROBE_DELAY_US: u64 = 300_000;
 pub(super) const PROBE_TIMEOUT_US: u64 = 600_000;
 const PROBE_INTERVAL_US: u64 = 500_000;
+/// A latency is forgotten gradually, within this multiple of itself.
+const LATENCY_DECAY_FACTOR: u64 = 4;
+const MAX_SLOW_REPLY_US: u64 = 1_000_000;
 /// No service has this name, so a node's service thread refuses the call at once.
 const PROBE_SERVICE_NAME: &str = "";
 
@@ -23,6 +26,8 @@ pub(super) struct Liveness {
     /// The timeout of the first probe since `replied_at`, or 0 if there is none.
     silent_at: AtomicU64,
     next_probe_at: AtomicU64,
+    /// The time at which [`Self::get_slow_reply_latency`] will have fallen to 0.
+    slow_until: AtomicU64,
 }
 
 impl Liveness {
@@ -42,6 +47,16 @@ impl Liveness {
     pub fn record_reply(&self, now: Timestamp) {
         self.replied_at.store(now, Relaxed);
         self.silent_at.store(0, Relaxed);
+    }
+
+    /// Records the time that a successful request took.
+    pub fn record_latency(&self, now: Timestamp, latency_us: u64) {
+        self.slow_until.fetch_max(now + LATENCY_DECAY_FACTOR * latency_us.min(MAX_SLOW_REPLY_US), Relaxed);
+    }
+
+    /// Returns the highest recent latency. Only a longer silence is unusual for the node.
+    pub fn get_slow_reply_latency(&self, now: Timestamp) -> u64 {
+        self.slow_until.load(Relaxed).saturating_sub(now) / LATENCY_DECAY_FACTOR
     }
 
     /// Returns whether the caller must send a probe, which it need not while a recent one is unanswered.

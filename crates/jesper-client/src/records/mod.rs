@@ -9,6 +9,7 @@ mod base_latency;
 mod changes;
 mod circuit_breaker;
 mod control;
+mod discovery_limits;
 mod environment;
 mod exchange;
 mod fetch;

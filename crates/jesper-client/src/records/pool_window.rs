@@ -1,7 +1,7 @@
 //! Congestion control for all operations of one lab in one process.
 //!
-//! The signal is the queueing delay of each read's first vote, which one or two slow members cannot raise. Reads,
-//! writes and tasks wait in one queue, so an overloaded pool sheds an equal share of each (journal/overload.md).
+//! The signal is the mean queueing delay of the reads' votes. Reads avoid a slow member, so it raises that only briefly.
+//! Reads, writes and tasks wait in one queue, so an overloaded pool sheds an equal share of each (journal/overload.md).
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -17,14 +17,23 @@ use crate::{Error, NodeOutcome, NodeOutcomes, Result};
 /// The limit falls while the mean delay is above this, and rises while it is below.
 const TARGET_DELAY_US: u64 = 150_000;
 /// A light client is not the cause of an overload, so it keeps this many operations in flight.
-const MIN_LIMIT: usize = 256;
-const ADJUSTMENT_INTERVAL_US: u64 = 250_000;
+const MIN_LIMIT: usize = 16;
 /// The factor per adjustment without any delay. Twice the target delay divides the limit by it.
-const MAX_GROWTH_FACTOR: f64 = 1.2;
-/// An interval with fewer samples counts as one without delay.
-const MIN_SAMPLE_COUNT: u64 = 8;
+const MAX_GROWTH_FACTOR: f64 = 1.4;
+/// Each adjustment adds this, so that the limits of all busy clients converge.
+const ADDITIVE_INCREASE: usize = 4;
+/// A longer delay counts as this one.
+const MAX_DELAY_US: u64 = 3 * TARGET_DELAY_US;
+/// An interval ends after the first of these times if it has [`MIN_SAMPLE_COUNT`] samples. Otherwise it ends after the
+/// second, and counts as one without delay.
+const MIN_INTERVAL_US: u64 = 250_000;
+const MAX_INTERVAL_US: u64 = 1_000_000;
+const MIN_SAMPLE_COUNT: u64 = 4;
 /// A shorter congestion is a pause of this process or of its network, and sets no limit.
-const MIN_CONGESTED_INTERVALS: u32 = 4;
+const MIN_CONGESTED_INTERVALS: u32 = 2;
+/// A delay comes from a longer network path if every vote has it for the first number of intervals, or if it lasts for the second.
+const MAX_UNIFORM_INTERVALS: u32 = 12;
+const MAX_CONGESTED_INTERVALS: u32 = 240;
 
 pub(super) struct PoolWindow {
     pub window: Window,
@@ -39,6 +48,8 @@ struct Interval {
     total_delay_us: u64,
     /// The number of consecutive congested intervals before this one.
     congested_count: u32,
+    /// The number of those since the last vote that had less than half of the target delay.
+    uniform_count: u32,
 }
 
 impl<E: Environment> RecordClient<E> {
@@ -72,30 +83,36 @@ impl PoolWindow {
         let mut interval = self.interval.lock();
         self.adjust_limit(&mut interval, now);
         interval.sample_count += 1;
-        interval.total_delay_us += delay_us.min(2 * TARGET_DELAY_US);
+        if delay_us < TARGET_DELAY_US / 2 {
+            interval.uniform_count = 0;
+        }
+        interval.total_delay_us += delay_us.min(MAX_DELAY_US);
     }
 
     fn adjust_limit(&self, interval: &mut Interval, now: Timestamp) {
-        if now < interval.started_at + ADJUSTMENT_INTERVAL_US {
+        let duration =
+            if interval.sample_count < MIN_SAMPLE_COUNT { MAX_INTERVAL_US } else { MIN_INTERVAL_US };
+        if now < interval.started_at + duration {
             return;
         }
-        let relative_delay = match interval.sample_count {
-            count @ MIN_SAMPLE_COUNT.. => interval.total_delay_us as f64 / (count * TARGET_DELAY_US) as f64,
-            _ => 0.0,
+        let has_samples = interval.sample_count >= MIN_SAMPLE_COUNT;
+        let delay_us = if has_samples { interval.total_delay_us / interval.sample_count } else { 0 };
+        let relative_delay = delay_us as f64 / TARGET_DELAY_US as f64;
+        let [congested_count, uniform_count] = [interval.congested_count, interval.uniform_count]
+            .map(|count| if relative_delay > 1.0 { count + 1 } else { 0 });
+        *interval = Interval { started_at: now, congested_count, uniform_count, ..Interval::default() };
+        let scale_count = |count: usize| {
+            (count as f64 * MAX_GROWTH_FACTOR.powf(1.0 - relative_delay)).round() as usize + ADDITIVE_INCREASE
         };
-        let congested_count =
-            if relative_delay > 1.0 { interval.congested_count.saturating_add(1) } else { 0 };
-        *interval = Interval { started_at: now, congested_count, ..Interval::default() };
-        let scale_count =
-            |count: usize| (count as f64 * MAX_GROWTH_FACTOR.powf(1.0 - relative_delay)).round() as usize;
         if congested_count == 0 {
             self.window.update_limit(|limit, _| scale_count(limit));
-        } else if congested_count > MIN_CONGESTED_INTERVALS && self.window.get_limit() == MIN_LIMIT {
-            // A delay that persists at the lowest limit comes from a longer network path or from other traffic.
+        } else if uniform_count > MAX_UNIFORM_INTERVALS || congested_count > MAX_CONGESTED_INTERVALS {
+            (interval.congested_count, interval.uniform_count) = (0, 0);
             self.reset_at.store(now, Relaxed);
         } else if congested_count >= MIN_CONGESTED_INTERVALS || self.window.has_waiters() {
+            // The operations in flight have caused the delay, also while they exceed an earlier limit.
             self.window.update_limit(|limit, in_flight_count| {
-                scale_count(limit.min(in_flight_count)).max(MIN_LIMIT)
+                scale_count(in_flight_count).min(limit + ADDITIVE_INCREASE).max(MIN_LIMIT)
             });
         }
     }
@@ -103,6 +120,6 @@ impl PoolWindow {
 
 impl Default for PoolWindow {
     fn default() -> Self {
-        Self { window: Window::new(MAX_LIMIT), interval: Mutex::default(), reset_at: AtomicU64::new(0) }
+        Self { window: Window::new(MAX_LIMIT), interval: Mutex::default(), reset_at: 0.into() }
     }
 }

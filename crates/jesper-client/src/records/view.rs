@@ -18,11 +18,11 @@ use parking_lot::{Mutex, RwLock};
 
 use super::{
     circuit_breaker::CircuitBreaker,
-    exchange::DiscoveryBackoff,
+    discovery_limits::{DiscoveryBackoff, DiscoveryBudget},
     heads::{HeadCache, PendingClaims},
     health::{LatencyEstimate, NodeHealth, RequestBudget},
     pool_window::PoolWindow,
-    write_window::WriteWindow,
+    write_window::{WriteWindow, WriteWindows},
 };
 
 /// Above this round trip, one more request is cheaper than one more round.
@@ -32,6 +32,7 @@ pub(super) struct PoolView {
     pub verifier: Arc<Verifier>,
     pub pending_claims: PendingClaims,
     pub hedge_budget: RequestBudget,
+    pub discovery_budget: DiscoveryBudget,
     pub pool_window: PoolWindow,
     /// How much longer than a vote a page takes: for point reads, ranges and chunks.
     pub page_delays: [LatencyEstimate; 3],
@@ -66,7 +67,8 @@ pub(super) struct Route {
     pub untested_writer: Mutex<Option<NodeId>>,
     pub read_breaker: CircuitBreaker,
     pub write_breaker: CircuitBreaker,
-    pub write_window: WriteWindow,
+    /// The shards of a replica group share it.
+    pub write_window: Arc<WriteWindow>,
     /// `u64::MAX` before the first read.
     live_count: AtomicU64,
 }
@@ -80,6 +82,7 @@ struct Routes {
     health: HashMap<NodeId, Arc<NodeHealth>>,
     /// By owner and group id.
     last_writers: HashMap<(LabId, u64), Arc<LastWriter>>,
+    write_windows: HashMap<LabId, WriteWindows>,
 }
 
 impl PoolView {
@@ -168,7 +171,16 @@ impl PoolView {
 
     fn from_topology(topology: Arc<Topology>, verifier: Arc<Verifier>) -> Self {
         let (pending_claims, hedge_budget, pool_window, page_delays, routes) = Default::default();
-        Self { verifier, pending_claims, hedge_budget, pool_window, page_delays, topology, routes }
+        Self {
+            discovery_budget: DiscoveryBudget::default(),
+            verifier,
+            pending_claims,
+            hedge_budget,
+            pool_window,
+            page_delays,
+            topology,
+            routes,
+        }
     }
 }
 
@@ -198,9 +210,9 @@ impl Route {
 impl Routes {
     fn create_route(&mut self, shard: Arc<Shard>, directory: &ShardRegistry) -> Arc<Route> {
         let lineage_ids: Vec<_> = directory.list_lineage_ids(shard.id).collect();
-        let ancestor_route = lineage_ids.iter().find_map(|id| self.by_shard.get(id));
+        let write_windows = self.write_windows.entry(shard.descriptor.owner).or_default();
         let route = Route {
-            write_window: WriteWindow::new(ancestor_route.map(|route| &route.write_window)),
+            write_window: write_windows.get_or_create(shard.descriptor.slot.id),
             watermark_ids: Vec::from_iter(
                 lineage_ids
                     .iter()

@@ -16,8 +16,6 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Environment, transfer_time::BusyTimer};
 
-/// This many operations may always be in flight.
-pub(super) const MIN_LIMIT: usize = 32;
 /// Stands for no limit.
 pub(super) const MAX_LIMIT: usize = 1 << 24;
 /// Shedding starts when an operation has waited too long, and ends this long after the last refusal.
@@ -82,10 +80,7 @@ impl Window {
             return Ok(permit);
         }
         let now = environment.get_time();
-        if now < self.shedding_until.load(Relaxed)
-            && self.waiting_count.load(Relaxed) >= self.get_limit()
-            && self.may_shed(now)
-        {
+        if self.is_shedding(now) && self.waiting_count.load(Relaxed) >= self.get_limit() {
             return Err(self.shed_operation(now));
         }
         Box::pin(self.wait_for_permit(environment, deadline, is_cancelled)).await
@@ -114,12 +109,12 @@ impl Window {
         self.waiting_count.load(Relaxed) > 0
     }
 
-    /// Sets the limit to `compute_limit(limit, in_flight_count)`, within [`MIN_LIMIT`] and [`MAX_LIMIT`].
+    /// Sets the limit to `compute_limit(limit, in_flight_count)`, at most [`MAX_LIMIT`].
     pub fn update_limit(&self, compute_limit: impl FnOnce(usize, usize) -> usize) {
         let mut limit = self.limit.lock();
         let permit_count = *limit + self.excess_count.swap(0, Relaxed);
         let in_flight_count = permit_count - self.permits.available_permits();
-        *limit = compute_limit(*limit, in_flight_count).clamp(MIN_LIMIT, MAX_LIMIT);
+        *limit = compute_limit(*limit, in_flight_count).min(MAX_LIMIT);
         if *limit >= permit_count {
             return self.permits.add_permits(*limit - permit_count);
         }
@@ -157,9 +152,17 @@ impl Window {
                 _ if self.succeeded_at.load(Relaxed) > shed_at && self.may_shed(now) => {
                     return Err(self.shed_operation(now));
                 }
+                // The backlog from before the shedding would otherwise outlast the overload.
+                _ if self.is_shedding(now) && self.waiting_count.load(Relaxed) > 2 * self.get_limit() => {
+                    return Err(self.shed_operation(now));
+                }
                 _ => {}
             }
         }
+    }
+
+    fn is_shedding(&self, now: Timestamp) -> bool {
+        now < self.shedding_until.load(Relaxed) && self.may_shed(now)
     }
 
     fn may_shed(&self, now: Timestamp) -> bool {

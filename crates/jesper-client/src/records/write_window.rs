@@ -1,64 +1,230 @@
-//! Congestion control for the writes of one process to one shard.
+//! Congestion control for the small writes of one process to one replica group, which share a writer and five replicas.
+//!
+//! Refusing a small write costs a node nearly as much as saving it, so the excess must never leave the client. There is
+//! no limit until a write is late, which it is after half of the target latency. Each round trip then scales the limit by the target over the
+//! latency and adds the lowest limit, so the busy clients of a saturated machine get equal rates (journal/overload.md).
 
-use std::ops::Deref;
+use std::{
+    collections::HashMap,
+    ops::{Deref, RangeInclusive},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
+use jesper_types::Timestamp;
 use parking_lot::Mutex;
 
 use super::{
+    Environment,
     base_latency::BaseLatency,
-    window::{MAX_LIMIT, Window},
+    window::{MAX_LIMIT, Permit, WaitError, Window},
 };
+use crate::Error;
 
-/// A write that is saved within this time raises the limit by one.
-const FAST_WRITE_US: u64 = 500_000;
-/// A write that is in flight for longer lowers the limit to what the shard then saved in [`FAST_WRITE_US`].
-/// A [`BaseLatency`] extends both of these times.
-const SLOW_WRITE_US: u64 = 1_000_000;
+/// The groups of one process divide this lowest limit among themselves, within the following bounds.
+const PROCESS_MIN_LIMIT: usize = 32;
+const MIN_LIMITS: RangeInclusive<usize> = 2..=16;
+/// The limit with which the backlog of an outage starts.
+const MIN_LIMIT_AFTER_OUTAGE: f64 = 32.0;
+/// The target latency is twice the [`BaseLatency`], up to this.
+const MAX_TARGET_US: u64 = 3_000_000;
+/// The limit ends this long after the last late write.
+const LIMIT_DURATION_US: u64 = 2_000_000;
+const TIMEOUT_POLL_INTERVAL_US: u64 = 100_000;
+/// This many writes at once may look for a working writer. The others follow the first that is saved.
+const MAX_SEARCHING_WRITES: usize = 2;
 
-/// There is no limit until a write is slow or is refused for overload.
 pub(super) struct WriteWindow {
     window: Window,
-    base_latency: Mutex<BaseLatency>,
+    pub searches: Window,
+    state: Mutex<State>,
+    group_count: Arc<AtomicUsize>,
+}
+
+/// The write windows of one owner's groups.
+#[derive(Default)]
+pub(super) struct WriteWindows {
+    by_group_id: HashMap<u64, Arc<WriteWindow>>,
+    group_count: Arc<AtomicUsize>,
+}
+
+struct State {
+    limit: f64,
+    base_latency: BaseLatency,
+    /// One write in flight at a time is timed, so that the limit falls before any late write has ended.
+    timed_write: Option<TimedWrite>,
+    late_at: Timestamp,
+    /// Whether the last write has ended without an answer.
+    has_timeout: bool,
+}
+
+struct TimedWrite {
+    sent_at: Timestamp,
+    is_late: bool,
+}
+
+/// Counts as one write in flight until it is dropped.
+pub(super) struct WritePermit<'a> {
+    window: &'a WriteWindow,
+    sent_at: Timestamp,
+    is_timed: bool,
+    _permit: Permit<'a>,
+}
+
+impl WriteWindows {
+    pub fn get_or_create(&mut self, group_id: u64) -> Arc<WriteWindow> {
+        let create_window = || {
+            self.group_count.fetch_add(1, Relaxed);
+            Arc::new(WriteWindow::new(self.group_count.clone()))
+        };
+        self.by_group_id.entry(group_id).or_insert_with(create_window).clone()
+    }
 }
 
 impl WriteWindow {
-    /// A successor starts with the limit of `ancestor`, because it starts with the same writer.
-    pub fn new(ancestor: Option<&Self>) -> Self {
+    fn new(group_count: Arc<AtomicUsize>) -> Self {
+        let (limit, base_latency) = (MAX_LIMIT as f64, BaseLatency::default());
+        let state = State { limit, base_latency, timed_write: None, late_at: 0, has_timeout: false }.into();
         Self {
-            window: Window::new(ancestor.map_or(MAX_LIMIT, |window| window.get_limit())),
-            base_latency: ancestor.map(|window| *window.base_latency.lock()).unwrap_or_default().into(),
+            window: Window::new(MAX_LIMIT),
+            searches: Window::new(MAX_SEARCHING_WRITES),
+            state,
+            group_count,
         }
     }
 
-    /// Adjusts the limit for a write that was sent as the last of `in_flight_count`.
-    pub fn record_outcome(&self, in_flight_count: usize, latency_us: u64, is_saved: bool) {
-        self.update_limit(|mut limit, _| {
-            let mut base = self.base_latency.lock();
-            if is_saved {
-                limit = base.record_write(limit, in_flight_count, latency_us);
+    /// As [`Window::acquire_permit`]. It calls `prepare_wait` if no permit is free.
+    pub async fn acquire_permit(
+        &self,
+        environment: &impl Environment,
+        deadline: &mut Timestamp,
+        prepare_wait: impl FnOnce(),
+        is_cancelled: impl Fn(Timestamp) -> bool,
+    ) -> Result<WritePermit<'_>, WaitError> {
+        self.check_timed_write(environment.get_time());
+        let permit = match self.try_acquire_permit() {
+            Some(permit) => permit,
+            None => {
+                prepare_wait();
+                Box::pin(self.wait_for_permit(environment, deadline, is_cancelled)).await?
             }
-            if latency_us > SLOW_WRITE_US + base.latency_us {
-                limit.min((in_flight_count as u64 * (FAST_WRITE_US + base.latency_us) / latency_us) as usize)
-            } else {
-                limit + usize::from(is_saved && latency_us < FAST_WRITE_US)
-            }
-        });
+        };
+        let (sent_at, timed_write) = (environment.get_time(), &mut self.state.lock().timed_write);
+        let is_timed = timed_write.is_none();
+        timed_write.get_or_insert(TimedWrite { sent_at, is_late: false });
+        Ok(WritePermit { window: self, sent_at, is_timed, _permit: permit })
+    }
+
+    pub fn record_save(&self, now: Timestamp) {
+        self.window.record_success(now);
+        self.state.lock().has_timeout = false;
     }
 
     /// Forgets the measured latencies, because the members that return from an outage may be slower.
-    pub fn record_outage(&self) {
-        *self.base_latency.lock() = BaseLatency::default();
+    pub fn record_end_of_outage(&self) {
+        let mut state = self.state.lock();
+        state.base_latency = BaseLatency::default();
+        self.set_limit(state.limit.max(MIN_LIMIT_AFTER_OUTAGE), &mut state);
     }
 
-    /// Lowers the limit to `decrement` below the number of writes in flight.
-    pub fn lower_limit(&self, decrement: usize) {
-        self.update_limit(|limit, in_flight_count| limit.min(in_flight_count).saturating_sub(decrement));
+    /// Lowers the limit to one below the number of writes in flight.
+    pub fn record_overload_refusal(&self, now: Timestamp) {
+        let mut state = self.state.lock();
+        state.late_at = now;
+        self.set_limit(state.limit.min(self.count_in_flight() as f64) - 1.0, &mut state);
+    }
+
+    /// While the writes time out, each permit would go to the write that is nearest to its deadline and return at once,
+    /// so the window would limit nothing. A write therefore leaves the second half of its timeout to later ones.
+    async fn wait_for_permit(
+        &self,
+        environment: &impl Environment,
+        deadline: &mut Timestamp,
+        is_cancelled: impl Fn(Timestamp) -> bool,
+    ) -> Result<Permit<'_>, WaitError> {
+        let min_remaining_us = deadline.saturating_sub(environment.get_time()) / 2;
+        loop {
+            let permit = self.window.acquire_permit(environment, deadline, &is_cancelled).await?;
+            let mut now = environment.get_time();
+            if now + min_remaining_us <= *deadline || !self.state.lock().has_timeout {
+                return Ok(permit);
+            }
+            drop(permit);
+            while self.state.lock().has_timeout {
+                environment.sleep_until((now + TIMEOUT_POLL_INTERVAL_US).min(*deadline)).await;
+                now = environment.get_time();
+                if now >= *deadline || is_cancelled(now) {
+                    return Err(if now >= *deadline { WaitError::Deadline } else { WaitError::Cancelled });
+                }
+            }
+        }
+    }
+
+    fn check_timed_write(&self, now: Timestamp) {
+        let state = &mut *self.state.lock();
+        let target_us = state.get_target_latency();
+        if let Some(write) = state.timed_write.as_mut().filter(|write| now > write.sent_at + target_us / 2) {
+            state.late_at = now;
+            if !std::mem::replace(&mut write.is_late, true) {
+                self.set_limit(state.limit.min(self.count_in_flight() as f64), state);
+            }
+        } else if now > state.late_at + LIMIT_DURATION_US && !self.has_waiters() {
+            self.set_limit(MAX_LIMIT as f64, state);
+        }
+    }
+
+    fn get_min_limit(&self) -> f64 {
+        (PROCESS_MIN_LIMIT / self.group_count.load(Relaxed)).clamp(*MIN_LIMITS.start(), *MIN_LIMITS.end())
+            as f64
+    }
+
+    fn set_limit(&self, limit: f64, state: &mut State) {
+        let limit = limit.clamp(self.get_min_limit(), MAX_LIMIT as f64);
+        if std::mem::replace(&mut state.limit, limit) as usize != limit as usize {
+            self.window.update_limit(|_, _| limit as usize);
+        }
     }
 }
 
-impl Default for WriteWindow {
-    fn default() -> Self {
-        Self::new(None)
+impl WritePermit<'_> {
+    pub fn sent_at(&self) -> Timestamp {
+        self.sent_at
+    }
+
+    /// Adjusts the limit to the latency of a write that ends at `now`.
+    pub fn record_end<T>(self, now: Timestamp, result: &crate::Result<Option<T>>) {
+        let (mut state, latency_us) = (self.window.state.lock(), now.saturating_sub(self.sent_at).max(1));
+        state.has_timeout = matches!(result, Err(Error::Unavailable(_) | Error::OutcomeUnknown(_)));
+        if matches!(result, Ok(Some(_))) {
+            state.base_latency.record_latency(now, latency_us);
+        }
+        let target_us = state.get_target_latency();
+        if latency_us > target_us / 2 {
+            state.late_at = now;
+            if state.limit == MAX_LIMIT as f64 {
+                self.window.set_limit(self.window.count_in_flight() as f64, &mut state);
+            }
+        }
+        let increase =
+            (target_us as f64 / latency_us as f64 - 1.0 + self.window.get_min_limit() / state.limit).min(1.0);
+        let increase = if state.has_timeout { -1.0 } else { increase };
+        self.window.set_limit(state.limit + increase, &mut state);
+    }
+}
+
+impl State {
+    fn get_target_latency(&self) -> u64 {
+        MAX_TARGET_US.min(2 * self.base_latency.get_latency())
+    }
+}
+
+impl Drop for WritePermit<'_> {
+    fn drop(&mut self) {
+        if self.is_timed {
+            self.window.state.lock().timed_write = None;
+        }
     }
 }
 
@@ -72,59 +238,74 @@ impl Deref for WriteWindow {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
-    use crate::records::window::{MIN_LIMIT, Permit};
+    use crate::ManualEnvironment;
 
     const OFFERED_COUNT: usize = 1000;
 
-    fn acquire_permits(window: &WriteWindow) -> Vec<Permit<'_>> {
-        (0..OFFERED_COUNT).map_while(|_| window.try_acquire_permit()).collect()
+    struct Group {
+        window: Arc<WriteWindow>,
+        environment: ManualEnvironment,
     }
 
-    /// Returns the number of admitted writes.
-    fn run_period(window: &WriteWindow, latency_us: u64, is_saved: bool) -> usize {
-        let permit_count = acquire_permits(window).len();
-        (0..permit_count).for_each(|_| window.record_outcome(permit_count, latency_us, is_saved));
-        permit_count
-    }
+    impl Group {
+        fn new(group_count: u64) -> Self {
+            let mut windows = WriteWindows::default();
+            let window = (0..group_count).map(|id| windows.get_or_create(id)).reduce(|_, last| last).unwrap();
+            let group = Self { window, environment: ManualEnvironment::new(1, 1) };
+            group.run_round_trip(|_| 100_000);
+            group
+        }
 
-    #[test]
-    fn slow_writes_lower_the_limit_in_proportion_and_only_fast_saved_writes_raise_it() {
-        let window = WriteWindow::new(None);
-        assert_eq!(run_period(&window, SLOW_WRITE_US, true), OFFERED_COUNT);
-        let counts = [0; 4].map(|_| run_period(&window, 4 * FAST_WRITE_US, true));
-        assert_eq!(counts, [1000, 250, 62, MIN_LIMIT]);
-        assert_eq!(run_period(&window, FAST_WRITE_US, true), MIN_LIMIT);
-        assert_eq!(run_period(&window, 0, false), MIN_LIMIT);
-        assert_eq!(run_period(&window, 0, true), MIN_LIMIT);
-        assert_eq!(run_period(&window, 0, true), 2 * MIN_LIMIT);
-    }
+        fn acquire_permits(&self) -> Vec<WritePermit<'_>> {
+            let mut deadline = Timestamp::MAX / 2;
+            let acquire_permit = |_| {
+                self.window
+                    .acquire_permit(&self.environment, &mut deadline, || (), |_| false)
+                    .now_or_never()?
+                    .ok()
+            };
+            (0..OFFERED_COUNT).map_while(acquire_permit).collect()
+        }
 
-    #[test]
-    fn slow_writes_raise_the_limit_only_if_their_latency_does_not_grow_with_it() {
-        let [slow_disk, queue] = [0; 2].map(|_| WriteWindow::new(None));
-        let counts = [0; 10].map(|_| run_period(&slow_disk, 4 * FAST_WRITE_US, true));
-        assert_eq!(counts, [1000, 250, 62, 32, 32, 64, 128, 256, 512, 1000]);
-        run_period(&slow_disk, 0, true);
-        assert_eq!(
-            [0; 6].map(|_| run_period(&slow_disk, 4 * FAST_WRITE_US, true)),
-            [1000, 250, 62, 32, 32, 32]
-        );
-        slow_disk.record_outage();
-        assert_eq!([0; 3].map(|_| run_period(&slow_disk, 4 * FAST_WRITE_US, true)), [32, 32, 64]);
-
-        queue.lower_limit(0);
-        let counts = [0; 8].map(|_| run_period(&queue, 20_000 * queue.get_limit() as u64, true));
-        assert_eq!(counts, [32, 32, 64, 32, 32, 32, 32, 32]);
+        /// Returns the number of admitted writes, from which `compute_latency` gives their latency.
+        fn run_round_trip(&self, compute_latency: impl Fn(u64) -> u64) -> usize {
+            let permits = self.acquire_permits();
+            let (count, now) =
+                (permits.len(), self.environment.get_time() + compute_latency(permits.len() as u64));
+            self.environment.set_time(now);
+            self.window.check_timed_write(now);
+            permits.into_iter().for_each(|permit| permit.record_end(now, &Ok(Some(()))));
+            count
+        }
     }
 
     #[test]
-    fn successor_inherits_the_limit_and_cancelled_writes_release_their_permits() {
-        let parent = WriteWindow::new(None);
-        parent.lower_limit(0);
-        let permits = acquire_permits(&parent);
-        assert_eq!(acquire_permits(&WriteWindow::new(Some(&parent))).len(), MIN_LIMIT);
-        drop(permits);
-        assert_eq!(acquire_permits(&parent).len(), MIN_LIMIT);
+    fn late_write_stops_new_ones_before_any_has_ended() {
+        let group = Group::new(1);
+        let _permits = group.acquire_permits();
+        for (delay_us, expected_count) in [(500_000, OFFERED_COUNT), (1, 0)] {
+            group.environment.set_time(group.environment.get_time() + delay_us);
+            assert_eq!(group.acquire_permits().len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn queue_settles_at_the_target_latency_plus_the_lowest_limit_and_the_limit_ends_with_it() {
+        for (group_count, expected_count) in [(1, 266), (100, 252)] {
+            let group = Group::new(group_count);
+            let counts = [0; 3].map(|_| group.run_round_trip(|count| 4000 * count));
+            assert!(counts[0] == OFFERED_COUNT && counts[2].abs_diff(expected_count) <= 8, "{counts:?}");
+            assert_eq!([0; 3].map(|_| group.run_round_trip(|_| 100_000))[2], OFFERED_COUNT);
+        }
+    }
+
+    #[test]
+    fn disks_that_become_slow_limit_the_writes_only_briefly() {
+        let group = Group::new(1);
+        let counts = [0; 10].map(|_| group.run_round_trip(|_| 2_000_000));
+        assert!(counts[3] < OFFERED_COUNT / 4 && counts[9] == OFFERED_COUNT, "{counts:?}");
     }
 }

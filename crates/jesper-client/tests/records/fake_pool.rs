@@ -140,9 +140,8 @@ impl FakePool {
         let mut halves = [self.shards[index].clone(), self.shards[index].clone()];
         halves[0].descriptor.range.end = Some(bound.clone());
         halves[1].descriptor.range.start = bound;
-        for (half, slot) in halves.iter_mut().zip(parent.slot.split()) {
+        for half in &mut halves {
             half.chains.retain(|key, _| half.descriptor.range.contains(key.as_bytes()));
-            half.descriptor.slot = slot;
             half.descriptor.origin =
                 Some(Origin { parent: parent.compute_id(), counter, tree_root: half.compute_tree_root() });
         }

@@ -81,14 +81,29 @@ fn excess_writes_are_refused_at_once_and_take_no_capacity() {
         |step_count, capacity| load.run_steps(step_count, capacity, |request| pool.respond(request));
     run_steps(100, 5);
     let counts = run_steps(20, 5);
-    assert_eq!(
-        [counts.requests, counts.saved, counts.refused_at_once, counts.refused_later],
-        [100, 100, 300, 0]
-    );
+    assert_eq!([counts.saved, counts.refused_later], [100, 0]);
+    assert!(counts.requests <= 100 && counts.refused_at_once >= 300, "{counts:?}");
 
     run_steps(10, 100);
     let recovered = run_steps(5, 100);
     assert_eq!([recovered.saved, recovered.refused_at_once], [100, 0]);
+}
+
+#[test]
+fn writes_to_silent_nodes_share_their_probes_and_their_search_for_a_writer() {
+    let mut load = OpenLoop::new(&FakePool::with_lab_size(0, 8));
+    let counts = load.run_steps(100, 0, refuse_without_quorum);
+    assert!(counts.requests < 100 * WRITES_PER_STEP / 2, "{counts:?}");
+}
+
+#[test]
+fn every_write_whose_timeout_outlasts_a_stall_of_its_writer_is_saved() {
+    let mut pool = FakePool::new();
+    let mut load = OpenLoop::new(&pool);
+    for (step_count, capacity) in [(5, usize::MAX), (28, 0), (40, 60)] {
+        let counts = load.run_steps(step_count, capacity, |request| pool.respond(request));
+        assert_eq!([counts.refused_at_once, counts.refused_later], [0, 0], "{counts:?}");
+    }
 }
 
 #[test]
@@ -210,7 +225,7 @@ fn a_read_waits_out_an_outage_that_another_one_has_found() {
 
 #[test]
 fn large_values_share_their_writers_credit_unless_their_shard_has_no_quorum() {
-    for (value_size, expected_count) in [(100, 30), (100_000, 20)] {
+    for (value_size, expected_count) in [(100, 17), (100_000, 20)] {
         let mut pool = FakePool::new();
         pool.split("m");
         let client = create_client(&pool);

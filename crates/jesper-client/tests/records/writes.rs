@@ -42,8 +42,8 @@ fn write_follows_a_split_and_returns_receipts() {
     })
     .unwrap();
     assert_eq!(
-        (saved.header.version, saved.list_receipt_replicas().len(), saved.shard.descriptor.slot.depth),
-        (2, 4, 1)
+        (saved.header.version, saved.list_receipt_replicas().len(), saved.shard.base().is_some()),
+        (2, 4, true)
     );
 }
 

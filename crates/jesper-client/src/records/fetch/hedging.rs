@@ -96,8 +96,8 @@ impl<E: Environment> Fetch<'_, E> {
         let pool_window = &self.exchange.client.view().pool_window;
         let queueing_delay =
             health.record_round_trip(self.exchange.now, latency, pool_window.get_reset_time());
+        pool_window.record_delay(self.exchange.now, queueing_delay);
         if self.vote_latency.is_none() {
-            pool_window.record_delay(self.exchange.now, queueing_delay);
             self.hedge_delay = Some(self.hedge_delay.unwrap_or(2 * latency).max(latency + latency / 4));
             let late_calls =
                 self.exchange.calls.iter_mut().filter(|call| call.purpose.state == CallState::Late);

@@ -37,7 +37,8 @@ impl<E: Environment> RecordClient<E> {
         if request.needs_quorum {
             route.read_breaker.wait_for_admission(self, *deadline).await?;
         }
-        let permit = self.acquire_pool_permit(deadline).await?;
+        // Downloads limit their own chunks, by bytes.
+        let permit = if request.is_chunk() { None } else { Some(self.acquire_pool_permit(deadline).await?) };
         self.view().hedge_budget.record_operation();
         self.shared.retry_budget.record_operation();
         let mut fetch =

@@ -1,6 +1,6 @@
 //! Passes a write through its shard's circuit breaker and the congestion windows, and reports its outcome to them.
 
-use jesper_types::Timestamp;
+use jesper_types::{NodeId, Timestamp};
 
 use super::Submission;
 use crate::records::{Environment, SavedWrite, exchange::Exchange, window::WaitError};
@@ -26,46 +26,68 @@ impl<E: Environment> Submission<'_, E> {
             }
             return result;
         }
-        let is_cancelled =
-            |_| client.view().is_sealed(&route.shard.id) || has_value && route.write_breaker.is_open();
-        let window = &route.write_window;
-        let _permit = match window.acquire_permit(client.environment(), deadline, is_cancelled).await {
-            Ok(permit) => permit,
-            Err(WaitError::Cancelled) => return Ok(None),
-            Err(WaitError::Shed) => return Err(self.create_error_with(NodeOutcome::Backlogged)),
-            Err(WaitError::Deadline) => return Err(self.create_error()),
-        };
-        self.pool_permit =
-            Some(client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?);
-        let started_at = client.environment().get_time();
-        let in_flight_count = window.count_in_flight();
-        (self.exchange.now, self.exchange.deadline) = (started_at, *deadline);
+        if !self.acquire_permits(deadline).await? {
+            return Ok(None);
+        }
+        self.exchange.deadline = *deadline;
         self.skip_silent_target();
         // Only a write that the breaker has admitted can test the node.
         self.target = route.untested_writer.lock().take().or(self.target);
         let result = self.run_attempts().await;
-        let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
-        let transfer_time = self.exchange.deadline - std::mem::replace(deadline, self.exchange.deadline);
-        let latency = now.saturating_sub(started_at + transfer_time);
-
+        *deadline = self.exchange.deadline;
+        if let Some(permit) = self.write_permit.take() {
+            permit.record_end(self.exchange.now, &result);
+        }
         if self.outage.is_some() && result.is_ok() {
-            for window in [&**window, &client.view().pool_window.window] {
-                window.suspend_shedding(client.compute_deadline());
-            }
+            self.record_end_of_outage();
         }
         if has_value {
             route.write_breaker.record_result(&result);
         }
-        if is_saved {
-            window.record_success(now);
-        }
-        match self.is_refused_for_overload {
-            true => window.lower_limit(1),
-            false => window.record_outcome(in_flight_count, latency, is_saved),
-        }
-        if self.outage.is_some() {
-            window.record_outage();
-        }
         result
+    }
+
+    pub(super) fn record_save(&self, writer: NodeId) {
+        let Exchange { client, route, now, .. } = self.exchange;
+        let previous_save_at = route.last_writer.lock().replace((writer, now)).map_or(0, |(_, time)| time);
+        route.write_window.record_save(now);
+        let Some(permit) = &self.write_permit else { return };
+        client.view().get_health(writer).write_liveness.record_latency(now, now - self.attempted_at);
+        // A stall of the whole group leaves a backlog, as an outage does.
+        if u128::from(now.saturating_sub(previous_save_at.max(permit.sent_at())))
+            > client.timeout().as_micros() / 4
+        {
+            self.record_end_of_outage();
+        }
+    }
+
+    fn record_end_of_outage(&self) {
+        let Exchange { client, route, .. } = self.exchange;
+        route.write_window.record_end_of_outage();
+        for window in [&**route.write_window, &client.view().pool_window.window] {
+            window.suspend_shedding(client.compute_deadline());
+        }
+    }
+
+    /// Returns false if the write must be routed again.
+    async fn acquire_permits(&mut self, deadline: &mut Timestamp) -> Result<bool> {
+        let Exchange { client, route, .. } = self.exchange;
+        let (window, environment) = (&route.write_window, client.environment());
+        // Writes and reads enter the pool window in the order of their arrival, so it sheds an equal share of each.
+        self.pool_permit =
+            Some(client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?);
+        let has_value = self.get_value_size() > 0;
+        let is_cancelled =
+            |_| client.view().is_sealed(&route.shard.id) || has_value && route.write_breaker.is_open();
+        // A write that waits for one slow group must not block the operations on the others.
+        let release_pool_permit = || self.pool_permit = None;
+        match window.acquire_permit(environment, deadline, release_pool_permit, is_cancelled).await {
+            Ok(permit) => self.write_permit = Some(permit),
+            Err(WaitError::Cancelled) => return Ok(false),
+            Err(WaitError::Shed) => return Err(self.create_error_with(NodeOutcome::Backlogged)),
+            Err(WaitError::Deadline) => return Err(self.create_error()),
+        }
+        self.exchange.now = environment.get_time();
+        Ok(true)
     }
 }

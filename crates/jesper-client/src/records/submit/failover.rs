@@ -40,12 +40,13 @@ impl<E: Environment> Submission<'_, E> {
         if probe_at > now {
             return Some(probe_at);
         }
-        if self.get_send_time(node, Purpose::Probe).is_none_or(|time| time < probe_at) {
-            self.send_probe(node);
-            // The shared timeout does not grow with the value.
-            if !self.has_large_value()
-                && self.exchange.client.view().get_health(node).write_liveness.try_start_probe(now)
-            {
+        if self.get_last_probe_time(node).is_none_or(|time| time < probe_at) {
+            self.last_probe = Some((node, now));
+            // Small writes share a probe. Its timeout does not grow with the value.
+            if self.has_large_value() {
+                self.send_probe(node);
+            } else if self.exchange.client.view().get_health(node).write_liveness.try_start_probe(now) {
+                self.send_probe(node);
                 self.probe_successors(node);
             }
         }
@@ -55,7 +56,7 @@ impl<E: Environment> Submission<'_, E> {
     /// Returns when the latest open attempt on `node` times out.
     pub(super) fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
         let (probe_at, sent_at) = (self.get_probe_time(node)?, self.get_send_time(node, Purpose::Attempt)?);
-        let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time >= probe_at);
+        let probed_at = self.get_last_probe_time(node).filter(|&time| time >= probe_at);
         // An attempt on a node that is already silent follows a redirect or has no alternative.
         let silent_at = self.exchange.client.view().get_health(node).write_liveness.get_silence_time();
         let timeouts = [
@@ -78,8 +79,11 @@ impl<E: Environment> Submission<'_, E> {
     /// It skips nodes that have declined a takeover while another one may accept it.
     pub(super) fn select_next_target(&mut self) {
         let mut writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
-        let next_index =
-            writers.iter().position(|&node| Some(node) == self.target).map_or(0, |index| index + 1);
+        let index = writers.iter().position(|&node| Some(node) == self.target);
+        // Only the first nodes have been asked to probe a silent writer.
+        let is_first_choice = self.attempts.failures.len() + self.count_open_attempts() <= 1;
+        let index = index.filter(|&index| index < MAX_PROBED_WRITERS || !is_first_choice);
+        let next_index = index.map_or(0, |index| index + 1);
         writers.rotate_left(next_index);
         let is_alternative = |&&node: &&NodeId| {
             Some(node) != self.target && !self.is_silent(node) && self.attempts.find_failure(node).is_none()
@@ -138,6 +142,10 @@ impl<E: Environment> Submission<'_, E> {
             || failure.is_some_and(|failure| matches!(failure.answer, NodeOutcome::Unreachable(_)))
     }
 
+    pub(super) fn count_open_attempts(&self) -> usize {
+        self.exchange.calls.iter().filter(|call| call.purpose != Purpose::Probe).count()
+    }
+
     fn has_declined_takeover(&self, node: NodeId) -> bool {
         self.report_series.iter().any(|series| series.node == node && series.is_declined)
     }
@@ -166,10 +174,14 @@ impl<E: Environment> Submission<'_, E> {
         // Once the first nodes are all silent, one round of probes finds the live ones among all others.
         let are_first_silent = writers.iter().take(MAX_PROBED_WRITERS).all(|&node| self.is_silent(node));
         let probe_count = if are_first_silent { writers.len() } else { MAX_PROBED_WRITERS };
+        let successor = writers.iter().copied().find(|&node| node != writer && !self.is_silent(node));
         for node in writers.into_iter().take(probe_count).filter(|&node| node != writer) {
-            self.exchange.client.view().get_health(node).write_liveness.try_start_probe(self.exchange.now);
-            let request = Request::ProbeMembers { shard: self.request.shard, suspect: writer };
-            self.exchange.send_request(node, request, Purpose::Probe);
+            let liveness = &self.exchange.client.view().get_health(node).write_liveness;
+            // In an overload every writer is silent at times, and each would cause a probe of all the others.
+            if liveness.try_start_probe(self.exchange.now) || Some(node) == successor {
+                let request = Request::ProbeMembers { shard: self.request.shard, suspect: writer };
+                self.exchange.send_request(node, request, Purpose::Probe);
+            }
         }
     }
 
@@ -178,11 +190,17 @@ impl<E: Environment> Submission<'_, E> {
         let sent_at = self.get_send_time(node, Purpose::Attempt)?;
         let health = self.exchange.client.view().get_health(node);
         let active_at = sent_at.max(health.write_liveness.get_reply_time());
-        Some(health.overloaded_until.load(Relaxed).max(active_at + SILENCE_TIMEOUT_US))
+        let timeout = SILENCE_TIMEOUT_US.max(2 * health.write_liveness.get_slow_reply_latency(active_at));
+        Some(health.overloaded_until.load(Relaxed).max(active_at + timeout))
+    }
+
+    fn get_last_probe_time(&self, node: NodeId) -> Option<Timestamp> {
+        let shared_time = self.last_probe.filter(|(probed, _)| *probed == node).map(|(_, time)| time);
+        self.get_send_time(node, Purpose::Probe).max(shared_time)
     }
 
     /// A preflight counts as an attempt.
-    fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
+    pub(super) fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
         let is_probe = purpose == Purpose::Probe;
         let mut calls = self.exchange.calls.iter();
         let call = calls.rfind(|call| call.node == node && (call.purpose == Purpose::Probe) == is_probe);

@@ -5,6 +5,7 @@
 mod admission;
 mod failover;
 mod large_values;
+mod search;
 mod upload_credit;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,6 +27,7 @@ use super::{
     view::Route,
     window::Permit,
     write::require_receipts,
+    write_window::WritePermit,
 };
 use crate::{Error, NodeOutcome, NodeOutcomes, Result, Violation};
 
@@ -61,7 +63,9 @@ pub(super) struct Submission<'a, E: Environment> {
     attempts: &'a mut Attempts,
     /// The node of the current or next attempt.
     target: Option<NodeId>,
-    is_refused_for_overload: bool,
+    attempted_at: Timestamp,
+    /// The node that was last probed for this write, possibly by another one, and when.
+    last_probe: Option<(NodeId, Timestamp)>,
     /// The earliest time of the next attempt on any node.
     resend_at: Timestamp,
     redirect_count: u32,
@@ -70,6 +74,9 @@ pub(super) struct Submission<'a, E: Environment> {
     outage: Option<OutageGuard>,
     /// Released before a response is verified, because that can need a read with a permit of its own.
     pool_permit: Option<Permit<'a>>,
+    /// Released in an outage, in which the circuit breaker limits the writes.
+    write_permit: Option<WritePermit<'a>>,
+    search_permit: Option<Permit<'a>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -121,13 +128,16 @@ impl<'a, E: Environment> Submission<'a, E> {
             request,
             attempts,
             target,
-            is_refused_for_overload: false,
+            attempted_at: 0,
+            last_probe: None,
             resend_at: 0,
             redirect_count: 0,
             report_series: Vec::new(),
             upload: Upload::default(),
             outage: None,
             pool_permit: None,
+            write_permit: None,
+            search_permit: None,
         }
     }
 
@@ -193,7 +203,17 @@ impl<'a, E: Environment> Submission<'a, E> {
         if let Some(node) = self.target.filter(|&node| self.upload.confirmed_writer == Some(node)) {
             self.send_write(node);
         }
-        if self.target.is_none_or(|node| self.get_failover_time(node).is_some_and(|time| time <= now)) {
+        let has_timed_out = |submission: &Self| {
+            submission
+                .target
+                .is_none_or(|node| submission.get_failover_time(node).is_some_and(|time| time <= now))
+        };
+        if has_timed_out(self)
+            && let Some(time) = self.postpone_attempt()
+        {
+            return time;
+        }
+        if has_timed_out(self) {
             self.exchange.start_discovery();
             self.select_next_target();
         }
@@ -207,7 +227,11 @@ impl<'a, E: Environment> Submission<'a, E> {
         if retry_at > now {
             return retry_at;
         }
-        self.send_write(node);
+        if let Some(time) = self.postpone_attempt() {
+            return time;
+        }
+        self.attempted_at = now;
+        self.send_write(self.target.unwrap_or(node));
         now + SILENCE_TIMEOUT_US
     }
 
@@ -217,7 +241,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         node: NodeId,
         response: Response,
     ) -> Result<Result<SavedWrite, NodeOutcome>> {
-        let Exchange { client, route, deadline, now, .. } = self.exchange;
+        let Exchange { client, route, deadline, .. } = self.exchange;
         self.pool_permit = None;
         let saved = match response {
             Response::Saved(saved) => saved,
@@ -253,7 +277,7 @@ impl<'a, E: Environment> Submission<'a, E> {
                 return Ok(Err(answer));
             }
         };
-        *route.last_writer.lock() = Some((node, now));
+        self.record_save(node);
         client.shared.retry_budget.record_operation();
         client
             .advance_watermark(route, self.request.key.as_bytes(), &head, None, deadline)
@@ -297,6 +321,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             (NodeOutcome::Refused(Refusal::Unavailable(_) | Refusal::DiskFull), _)
                 | (NodeOutcome::Unreachable(_), 1..)
         ) {
+            self.write_permit = None;
             let answers = self.list_answers(NodeOutcome::NoReply);
             self.outage = Some(self.exchange.route.write_breaker.record_failure(self.exchange.now, answers));
         }
@@ -313,11 +338,10 @@ impl<'a, E: Environment> Submission<'a, E> {
                 return Err(Error::Forked(evidence));
             }
             NodeOutcome::Refused(Refusal::Overloaded { .. }) => {
-                self.is_refused_for_overload = true;
                 let health = self.exchange.client.view().get_health(node);
                 health.overloaded_until.store(self.exchange.now + OVERLOAD_DURATION_US, Relaxed);
                 if !self.has_large_value() {
-                    self.exchange.route.write_window.lower_limit(0);
+                    self.exchange.route.write_window.record_overload_refusal(self.exchange.now);
                 }
                 if retry_at.max(self.resend_at) >= self.exchange.deadline {
                     return Err(self.create_error());
