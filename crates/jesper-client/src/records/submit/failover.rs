@@ -204,6 +204,9 @@ impl<E: Environment> Submission<'_, E> {
         let is_probe = purpose == Purpose::Probe;
         let mut calls = self.exchange.calls.iter();
         let call = calls.rfind(|call| call.node == node && (call.purpose == Purpose::Probe) == is_probe);
-        call.map(|call| call.sent_at)
+        // A node that never answers an attempt may still be the writer, so it eventually gets another one.
+        let is_lost =
+            |sent_at| !is_probe && self.attempted_at > sent_at + self.scale_timeout(2 * MAX_ATTEMPT_TIME_US);
+        call.map(|call| call.sent_at).filter(|&sent_at| !is_lost(sent_at))
     }
 }
