@@ -163,7 +163,9 @@ def build_machine_command(arguments: argparse.Namespace, directory: Path, start_
     plan, cut_count = CUT_SITE_PATTERN.subn(r"\1 sample", plan)
     (directory / "plan").write_text(re.sub(r"(?:(\d+)\*)?RATE", lambda match: str(int(match[1] or 1) * rate), plan))
     node_count = arguments.nodes_per_server * arguments.servers // arguments.labs
-    limits = " ".join(f"--limit {name}={value}" for name, value in (GROWTH_LIMITS if is_growth else POOL_LIMITS).items())
+    limits = " ".join(
+        f"--limit {name}={value}" for name, value in (GROWTH_LIMITS if is_growth else POOL_LIMITS).items()
+    )
     site_starts = [(site * arguments.clients, site * arguments.labs) for site in range(SITE_COUNT)]
     # Without site caps, a site can hold the quorum of another site's shard.
     lab_sites = "--lab-sites " + ",".join(str(lab // SITE_COUNT) for _, lab in site_starts) if cut_count else ""
