@@ -55,8 +55,8 @@ check blocks the shard's later commits: without that limit, expiring a whole mil
 
 ## Result
 
-`benchmarks/history.py BINARY depth`: a million versions, six nodes on eight cores of a machine that was overloaded by other work, built without LTO. It is **one run**, and
-the earlier code was not run beside it, so the figures above are the comparison. The changes were not measured one by one.
+`benchmarks/history.py BINARY depth`: a million versions, six nodes on eight cores of a machine that was overloaded by other work, built without LTO. It is **one run**, as is
+that of the earlier code, whose three reads took 8,136, 4,611 and 26 ms. That run's expiry did not fall within its probe of puts, so the stall above is the comparison. The changes were not measured one by one.
 
 | Operation | Time |
 |---|---|
