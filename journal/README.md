@@ -70,6 +70,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [quotas](quotas.md) | A key's charge includes its headers and tombstones, which bounds a lying owner's use of space |
 | [isolation](isolation.md) | Four ways in which one lab could harm another, and the limit that ends each |
 | [overload](overload.md) | Each lab has a share of every event loop iteration, and clients shed their own excess |
+| [overload-collapse](overload-collapse.md) | Clients' probes and retries kept a saturated lab saturated; one window per replica group ends that |
 | [hot-shard](hot-shard.md) | A congestion window per shard ends the collapse of an overloaded writer |
 | [slow-links](slow-links.md) | Timeouts exclude the time in which the link is busy; a get's traffic fell from up to 4.3 times its size to 1.05 |
 

@@ -1,5 +1,7 @@
 # Overload and fair shares
 
+[overload-collapse](overload-collapse.md) has since replaced the write windows, and changed the pool window.
+
 ## Problem
 
 A node processed all input in arrival order, so one lab's burst delayed every other lab. Offered 60,000 updates a second,
