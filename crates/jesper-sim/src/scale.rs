@@ -35,10 +35,11 @@ pub struct ScaleRun {
     pub labs: usize,
     #[arg(long, default_value = "5")]
     pub nodes_per_lab: NonZeroUsize,
-    #[arg(long, default_value = "1")]
-    pub shards_per_node: NonZeroUsize,
+    /// Every directory node verifies and keeps every seal, so this determines most of the time and memory.
+    #[arg(long, default_value = "10")]
+    pub shards_per_lab: NonZeroUsize,
     /// Updates per second and 100 nodes, with Zipf shares of the owners. Half as many gets come on top.
-    #[arg(long, default_value = "100")]
+    #[arg(long, default_value = "20")]
     pub rate: NonZeroU64,
     /// The most shards of the first lab that it forks.
     #[arg(long, default_value = "60")]
@@ -94,7 +95,7 @@ impl ScaleRun {
         let mut config = Config {
             node_counts: vec![self.nodes_per_lab.get(); self.labs],
             owner_count: self.labs,
-            key_count: self.nodes_per_lab.get() * self.shards_per_node.get(),
+            key_count: self.shards_per_lab.get(),
             site_count: Some(4),
             has_declared_sites: true,
             network_latency: 40 * MILLISECOND,

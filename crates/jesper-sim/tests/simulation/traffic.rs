@@ -28,7 +28,7 @@ fn measure_medians(labs: usize) -> BTreeMap<&'static str, [u64; 2]> {
     let run = ScaleRun {
         labs,
         nodes_per_lab: 10.try_into().unwrap(),
-        shards_per_node: 1.try_into().unwrap(),
+        shards_per_lab: 10.try_into().unwrap(),
         rate: 20.try_into().unwrap(),
         forks: 4.try_into().unwrap(),
     };
