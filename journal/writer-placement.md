@@ -56,6 +56,23 @@ Twelve labs of four one-core machines, 160 updates/s over four owners. Each cell
 
 Only the last row isolates one change. The gains of the claim, the departure and the client's shared writer were not measured separately.
 
+`jesper-sim --count 3 load --fault stall --labs 8 --nodes-per-lab 8 --nodes-per-machine 2 --rate 100 --seconds 60` includes the first stalls. The new build also has the node-wide commit clock.
+
+| Build | Put p99, ms | The worst owner's | Terms |
+|---|---|---|---|
+| b2f8aabb | 2,204; 2,243; 2,220 | 2,864; 2,899; 2,501 | 519; 350; 379 |
+| This change | 157; 168; 116 | 734; 1,037; 171 | 12; 8; 8 |
+
+**Real processes confirm only a part.** `benchmarks/wide_area.py` ran once per plan, with 8 labs of two machines at 400 updates/s, on eight shared cores of a busy host. No joint check found a violation.
+
+| Plan | Result |
+|---|---|
+| `rolling` | No refusal, and all 8 owners within 250 ms |
+| `site` | The 6 owners of the other sites within 250 ms during the cut, and all 8 from 10 s after the heal. In those 10 s the p99 was 1,310 ms, and only 3 owners met 250 |
+| `stall`, shortened | No term from 15 s after the first stall, but **only 3 of 8 owners within 250 ms**, and a p99 of 1,638 ms |
+
+In that plan half of all machines stall at the same moment, so half of the groups need a replica move. The machines were also 95% busy before the fault, which suppresses those moves. That is the likely cause, and it is not established.
+
 ## Slow replicas
 
 With one slow machine in eight, 1.6% of the groups have three slow replicas, so about 16 of 1,000. Every certificate then waits for one of them, and moving the writer does not help.
@@ -75,6 +92,6 @@ The full-size runs had about 1,000 groups, where the rule gives 600. The likely 
 ## Wrong guesses
 
 - **A claim at every failover.** The first node of a starting lab would have kept all its groups for a minute. Now only a group with writes is claimed.
-- **A writer that is down needs no question.** After a partition the first node still considered its successor down, and deposed it. With that fixed, 7 of 12 seeds still failed, on a late report of a broken connection.
+- **A writer that is down needs no question.** After a partition the first node still considered its successor down, and deposed it. With that fixed, 7 of 12 seeds still failed, on a late report of a broken connection, and then 2 of 100, on an answer from before that report.
 - **Two smoothings of the utilization in a row** took the whole 10 s on a machine that went from idle to saturated.
 - **One long pause counted like repeated stalls** on an idle node, whose few samples each have a large weight.

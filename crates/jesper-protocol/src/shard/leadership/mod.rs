@@ -96,8 +96,11 @@ impl LocalShard {
         let Some(election) = self.role.as_candidate_mut().filter(|_| self.leadership.is_preferred) else {
             return true;
         };
+        // An answer from before the latest failure does not show whether the node has survived that.
+        let down_since = context.peers.liveness.get_down_since(&signer);
+        election.signer_probed_at.take_if(|time| Some(*time) < down_since);
         let is_recent = |time: Timestamp| time + LAST_WRITER_TIMEOUT >= election.started_at();
-        if reported_at >= Some(election.started_at())
+        if reported_at >= down_since.max(Some(election.started_at()))
             || context.peers.liveness.get_timeout_time(&signer).is_some_and(is_recent)
         {
             return false;
@@ -110,7 +113,7 @@ impl LocalShard {
         }
         !context.has_elapsed(
             probed_at,
-            if context.is_down(&signer) { DOWN_WRITER_TIMEOUT } else { LAST_WRITER_TIMEOUT },
+            if down_since.is_some() { DOWN_WRITER_TIMEOUT } else { LAST_WRITER_TIMEOUT },
         )
     }
 
