@@ -73,6 +73,9 @@ Only the last row isolates one change. The gains of the claim, the departure and
 
 In that plan half of all machines stall at the same moment, so half of the groups need a replica move. The machines were also 95% busy before the fault, which suppresses those moves. That is the likely cause, and it is not established.
 
+On 60 rented machines at 9,000 updates/s, 40 of 60 owners met the p99. Groups left a machine 81 times in that run, and those of one lab went back and forth every 15 to 20 s, because its two machines were slow in turn.
+Below 32 ms a group that has moved therefore now stays for 30 s, doubling with each move. Also waiting 5 s before the first move missed the 10 s on a saturated machine. That has not been measured on such machines.
+
 ## Slow replicas
 
 With one slow machine in eight, 1.6% of the groups have three slow replicas, so about 16 of 1,000. Every certificate then waits for one of them, and moving the writer does not help.

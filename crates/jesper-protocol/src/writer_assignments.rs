@@ -69,10 +69,10 @@ impl WriterAssignments {
         true
     }
 
-    /// Returns whether the group has stayed long enough to leave a slow machine.
-    pub fn is_departure_due(&self, now: Timestamp, group_id: u64) -> bool {
+    /// Returns whether the group has stayed long enough to leave a slow machine, with the usual delay times `factor`.
+    pub fn is_departure_due(&self, now: Timestamp, group_id: u64, factor: u64) -> bool {
         self.entries.get(&group_id).is_none_or(|entry| {
-            let delay = MAX_DEPARTURE_DELAY.min(MIN_DEPARTURE_DELAY << entry.doubling_count);
+            let delay = factor * MAX_DEPARTURE_DELAY.min(MIN_DEPARTURE_DELAY << entry.doubling_count);
             has_elapsed(now, entry.changed_at, delay)
         })
     }
@@ -226,7 +226,8 @@ mod tests {
             let (departure_time, return_delay) =
                 (now + expected_factor * MIN_DEPARTURE_DELAY, expected_factor * MIN_RETURN_DELAY);
             assert!(
-                !table.is_departure_due(departure_time - 1, 1) && table.is_departure_due(departure_time, 1)
+                !table.is_departure_due(departure_time - 1, 1, 1)
+                    && table.is_departure_due(departure_time, 1, 1)
             );
             let delays =
                 [return_delay - 1, return_delay].map(|elapsed| table.find_due_return_delay(now + elapsed, 1));

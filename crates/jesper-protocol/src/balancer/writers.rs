@@ -16,6 +16,9 @@ use crate::{
 
 /// A handover delays writes by two round trips, which a shorter slowdown does not justify.
 const MIN_SLOW_DURATION: u64 = 2 * SECOND;
+/// Rented machines take turns at delays below this one, so a group that has just moved stays much longer at those.
+const SEVERE_DELAY: u64 = 4 * SLOW_DELAY;
+const MILD_DEPARTURE_FACTOR: u64 = 15;
 /// A group moves only if that divides its expected delay by this factor, so none moves among equally busy machines.
 const MIN_SPEEDUP: u64 = 2;
 const MAX_SEARCHED_HOSTS: usize = 6;
@@ -81,9 +84,11 @@ impl WriterBalancer {
         }
         let delays = self.targets.iter().filter_map(|node| Some(loads.get_load(node)?.estimate_delay(0.0)));
         self.are_targets_slow = delays.min().map_or(self.are_targets_slow, |delay| delay >= SLOW_DELAY);
+        let is_severe = context.machine.get_lasting_load().estimate_delay(0.0) >= SEVERE_DELAY;
+        let factor = if is_severe { 1 } else { MILD_DEPARTURE_FACTOR };
         let mut movable = Vec::from_iter(groups.iter().filter(|group| {
             group.has_recent_writes
-                && context.writer_assignments.is_departure_due(context.now, group.descriptor.slot.id)
+                && context.writer_assignments.is_departure_due(context.now, group.descriptor.slot.id, factor)
         }));
         movable.sort_by_key(|group| std::cmp::Reverse(group.update_rate));
         let is_lasting = context.has_elapsed(slow_since, MIN_SLOW_DURATION);
