@@ -118,6 +118,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [outages](outages.md) | With a tenth of the nodes failing, the tail latency came from their restart |
 | [scaling](scaling.md) | Each bottleneck from 60 to 1,000 machines, and its fix |
 | [replica-groups](replica-groups.md) | Shards share their placement and a commit clock, so they share packets, signatures and syncs |
+| [ticks](ticks.md) | A node commits all its shards at one tick, and a busy one has one tick in flight |
 | [one-machine](one-machine.md) | Why replica groups were first slower on one machine, and the fixes |
 | [one-machine-0.1.0](one-machine-0.1.0.md) | The figures of release 0.1.0: 44,000 updates a second, short of the peak of 50,000 |
 | [time-at-full-size](time-at-full-size.md) | Where 3,000 nodes spend their time, and what requests wait for |
