@@ -66,6 +66,18 @@ A limit of 80 ms ends just before the certificates arrive, so we kept 96 ms; one
 - **Pacing near quorums by distance.** Without declared sites, about a tenth of the groups have three near replicas and commit almost every write alone. Pacing them by the fourth replica's
   latency would slow a closed-loop client on a two-site pool tenfold, so we did not build it. Declaring sites removes such groups.
 
+## `put_many` over many shards
+
+Each commit costs a client with a state directory one durable watermark file. In the given order, 4,096 writes in flight put about four into each commit of a thousand shards.
+`put_many` and `delete_many` now start their items in runs of 256 neighbouring keys, and spread the runs over the key range, so that large batches still use many writers.
+
+| `benchmarks/many_shards.py`, puts a second | One shard | Shards of at most 64 of the 50,000 records | Ratio |
+|---|---|---|---|
+| Before; two further runs exceeded their 35 s | 66,493 | 4,620 | 0.07 |
+| After | 69,810, 64,015, 62,766 | 37,851, 38,842, 37,057 | 0.54 to 0.61 |
+
+We did not profile the rest. Independent puts still pay for a file per shard and commit; one log of watermarks per process would remove that, but changes a stored format.
+
 ## The profile
 
 Before the change, no function had 5% of the nodes' samples. The disk thread had 19%, and the core thread's largest parts were tokio and the protocol with about 8% each, and signatures with 6%.

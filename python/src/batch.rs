@@ -21,6 +21,8 @@ const MAX_TRANSFER_BYTES: u64 = (jesper_client::MAX_CHUNKS_IN_FLIGHT * jesper_cl
 const MIN_FILE_TRANSFER_BYTES: u64 = 256 << 10;
 /// Each smaller value lowers the estimated size of a read by the inverse of this.
 const ESTIMATE_DECAY_DIVISOR: u64 = 32;
+/// A run of [`StartOrder::ByKeyRuns`] ends after this many permits.
+const PERMITS_PER_RUN: u64 = 256;
 
 /// Becomes the value or the exception.
 pub struct ItemResult<T>(pub Result<T>);
@@ -30,6 +32,9 @@ pub enum StartOrder {
     AsGiven,
     /// Neighbouring keys share a block of a snapshot, which is then read only once.
     ByKey,
+    /// Runs of neighbouring keys, which share a commit and a watermark. The runs in flight lie far apart, so that they
+    /// use many writers.
+    ByKeyRuns,
 }
 
 /// The bytes that an operation transfers.
@@ -75,8 +80,11 @@ where
 {
     let mut results = Vec::from_iter(items.iter().map(|_| None));
     let mut groups = group_items(items);
-    if matches!(order, StartOrder::ByKey) {
+    if !matches!(order, StartOrder::AsGiven) {
         groups.sort_unstable_by(|first, second| first[0].1.key.cmp(&second[0].1.key));
+    }
+    if matches!(order, StartOrder::ByKeyRuns) {
+        groups = interleave_runs(groups, |group| connection.limiter.count_permits(&get_size(&group[0].2)));
     }
     let task_count = groups.len().min(MAX_OPERATIONS_IN_FLIGHT);
     let (groups, (answered_count, outage)) = (Mutex::new(groups.into_iter()), Default::default());
@@ -155,17 +163,19 @@ impl Limiter {
     }
 
     pub async fn admit_operation(&self, size: ValueSize) -> SemaphorePermit<'_> {
-        let get_byte_count = || match size {
-            ValueSize::Known(byte_count) => byte_count as u64,
-            ValueSize::Unknown => self.estimated_read_bytes.load(Relaxed),
-        };
-        let count_permits =
-            || get_byte_count().clamp(1, MAX_TRANSFER_BYTES).div_ceil(BYTES_PER_PERMIT) as u32;
-        if let Ok(permit) = self.permits.try_acquire_many(count_permits()) {
+        if let Ok(permit) = self.permits.try_acquire_many(self.count_permits(&size)) {
             return permit;
         }
         let _first_waiter = self.first_waiter.lock().await;
-        self.permits.acquire_many(count_permits()).await.expect("the semaphore is never closed")
+        self.permits.acquire_many(self.count_permits(&size)).await.expect("the semaphore is never closed")
+    }
+
+    fn count_permits(&self, size: &ValueSize) -> u32 {
+        let byte_count = match size {
+            ValueSize::Known(byte_count) => *byte_count as u64,
+            ValueSize::Unknown => self.estimated_read_bytes.load(Relaxed),
+        };
+        byte_count.clamp(1, MAX_TRANSFER_BYTES).div_ceil(BYTES_PER_PERMIT) as u32
     }
 }
 
@@ -180,4 +190,16 @@ fn group_items<I>(items: Vec<(Address, I)>) -> Vec<Vec<(usize, Address, I)>> {
         groups[group_indexes[index]].push((index, address, item));
     }
     groups
+}
+
+/// Divides `items` into runs of [`PERMITS_PER_RUN`], and orders the runs by their bit-reversed indexes.
+fn interleave_runs<T>(items: Vec<T>, count_permits: impl Fn(&T) -> u32) -> Vec<T> {
+    let mut permit_count = 0;
+    let mut ranked = Vec::from_iter(items.into_iter().map(|item| {
+        let run_index = permit_count / PERMITS_PER_RUN;
+        permit_count += u64::from(count_permits(&item));
+        (run_index.reverse_bits(), item)
+    }));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, item)| item).collect()
 }

@@ -65,7 +65,7 @@ impl Session {
         Ok(Operation::new(run_batch(
             connection,
             items,
-            StartOrder::AsGiven,
+            StartOrder::ByKeyRuns,
             |value| ValueSize::Known(value.len()),
             move |connection, address, value| {
                 let options = options.clone();
@@ -150,7 +150,7 @@ impl Session {
         Ok(Operation::new(run_batch(
             connection,
             extract_addresses(addresses)?,
-            StartOrder::AsGiven,
+            StartOrder::ByKeyRuns,
             |()| ValueSize::Known(0),
             |connection, address, ()| async move { connection.delete_key(address, None, None).await },
         )))
