@@ -78,3 +78,16 @@ Wrong guesses:
 - A store test found 190 KB left after a trim. It was the checkpoint's list of garbage, which shrinks only with the next checkpoint.
 
 A pool that commit b2f8aabb had written, with 3,000 versions of one key, was opened, extended, trimmed and restarted by hand. Its old proof still verified.
+
+## Review
+
+A model that did not write this reviewed it, mostly by reading. It found no loss and no wrong answer, and two faults that another lab could cause. Both are fixed:
+
+- A history read whose start lay between the trim point and the first link walked into freed links. The replica counted a corrupt record and searched for it.
+- The limit of a leaf's charge had also bounded `chain_bytes` and `version`, until the charge omitted trimmed links. A transfer could then store a header whose successor overflows both.
+
+These remain:
+
+- A transfer compares a trim point with the first link only if it contains that link. A lying owner can so understate its charge, as it already could with `retained_bytes`.
+- A release of trimmed links ends at a corrupt link, and no repair repeats it. The older links then stay on that disk.
+- A purge that trims lists all upload markers of its namespace, purged ones included, once per key.

@@ -69,8 +69,8 @@ impl Ledger {
     }
 
     /// Returns the newest link from `start` down that does not satisfy `is_above`, which must hold for all newer ones.
-    /// `start` must be a link of the shard's current chain. The chain index holds the progress, so after
-    /// [`ReadError::Unfinished`] the caller repeats the same call.
+    /// `start` must be a link of the shard's current chain, and the walk ends at its trim point. The chain index holds
+    /// the progress, so after [`ReadError::Unfinished`] the caller repeats the same call.
     pub fn seek_link(
         &self,
         shard_id: &ShardId,
@@ -80,6 +80,9 @@ impl Ledger {
         let (index, mut budget_bytes) = (&self.state.shards[shard_id].chain_index, self.get_walk_budget());
         let mut link = start.clone();
         while is_above(&IndexedLink::new(&link.header, link.location())) {
+            if start.header.is_first_link(&link.header) {
+                return Ok(None);
+            }
             let is_new_entry = index.add_link(&link.header, link.location());
             let Some(next) = index.find_next_location(&link, &is_above) else { return Ok(None) };
             if is_new_entry && budget_bytes == 0 {

@@ -6,6 +6,9 @@ use jesper_types::{Hash, MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader, Trim
 
 use crate::ImportError;
 
+/// The charge omits trimmed links, so its limit does not keep the `chain_bytes` and `version` of later links from overflowing.
+const MAX_CHAIN_BYTES: u64 = u64::MAX / 2;
+
 /// Checks `header` as a link of the chain of `key`, in the tree of the head at `head_sequence`.
 pub(super) fn validate_link(
     header: &RecordHeader,
@@ -25,7 +28,7 @@ pub(super) fn validate_link(
         ("removed", has_valid_ranges),
         ("trim_point", header.trim_point.is_none_or(|point| header.allows_trim_point(&point))),
         ("skip_hashes", header.skip_hashes.is_empty() || header.previous.is_some()),
-        ("chain_bytes", header.chain_bytes >= header.count_link_bytes()),
+        ("chain_bytes", (header.count_link_bytes()..=MAX_CHAIN_BYTES).contains(&header.chain_bytes)),
     ])
 }
 

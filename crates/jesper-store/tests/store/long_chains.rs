@@ -219,3 +219,18 @@ fn an_export_keeps_the_links_of_a_later_trim() {
     source.ledger.end_export(export);
     assert!(TestNode::with_shard(true).0.import(&shard_id, &target, &pages).unwrap());
 }
+
+#[test]
+fn a_search_below_the_first_link_reads_no_trimmed_link() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    put_versions(&mut node, &shard_id, 1..5000);
+    node.commit(&shard_id, vec![create_expiry(1, 4900)]);
+    node.commit(&shard_id, vec![node.create_trim(&shard_id, "key", 4901).unwrap()]);
+    node.run_for_seconds(10);
+    let latest = node.ledger.find_record(&shard_id, &create_key("key")).unwrap().unwrap();
+    // Any reader can name this start of a history, which lies between the trim point and the first link.
+    let chain_bytes = latest.header.trim_point.unwrap().chain_bytes + 1;
+    let result = node.ledger.seek_link(&shard_id, &latest, |link| link.chain_bytes > chain_bytes);
+    assert!(matches!(result, Ok(None)), "{result:?}");
+    assert_eq!(node.ledger.get_statistics().failed_record_read_count, 0);
+}

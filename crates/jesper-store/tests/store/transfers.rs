@@ -220,7 +220,7 @@ fn an_authenticated_header_that_no_mutation_yields_is_refused() {
     assert!(import_edited_chain(KeyRange::full(), |_, _| ()).unwrap());
     let outside_range = import_edited_chain(KeyRange::prefix(b"other"), |_, _| ());
     assert!(matches!(outside_range, Err(ImportError::InvalidHeader("key"))));
-    let cases: [(&str, ChainEdit); 13] = [
+    let cases: [(&str, ChainEdit); 14] = [
         ("key", |newer, older| [newer.key, older.key] = ["other"; 2].map(create_key)),
         ("key", |_, older| older.key = create_key("other")),
         ("counter", |newer, _| newer.counter.commit.sequence = 1),
@@ -231,6 +231,14 @@ fn an_authenticated_header_that_no_mutation_yields_is_refused() {
         ("removed", |newer, _| newer.removed = vec![VersionRange { first: 1, last: 0 }]),
         ("removed", |newer, _| newer.removed = vec![VersionRange { first: 0, last: 0 }; 2]),
         ("chain_bytes", |newer, older| newer.chain_bytes = older.chain_bytes),
+        ("chain_bytes", |newer, older| {
+            (newer.version, older.version) = (3, 2);
+            newer.removed = vec![VersionRange { first: 1, last: 1 }];
+            newer.chain_bytes = u64::MAX;
+            older.chain_bytes = newer.get_previous_chain_bytes();
+            let chain_bytes = older.get_previous_chain_bytes();
+            newer.trim_point = Some(jesper_types::TrimPoint { first_version: 2, chain_bytes, timestamp: 0 });
+        }),
         ("skip_hashes", |newer, _| newer.skip_hashes = vec![[1; 32]]),
         ("trim_point", |newer, older| {
             newer.trim_point = Some(jesper_types::TrimPoint::from_last_link(older))
