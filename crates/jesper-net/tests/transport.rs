@@ -484,3 +484,29 @@ async fn a_datagram_is_delivered_although_its_connection_closes_at_once() {
         assert_eq!(right.receive_message().await, [7]);
     }
 }
+
+#[tokio::test]
+async fn a_node_whose_udp_port_is_taken_serves_over_tcp() {
+    let (socket, address) = loop {
+        let address = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap().local_addr().unwrap();
+        if let Ok(socket) = UdpSocket::bind(address).await {
+            break (socket, address.to_string());
+        }
+    };
+    let (mut node, client) =
+        (TestNode::start_at(1, &address).await, Endpoint::new_client(create_identity(2)));
+    for _ in 0..20 {
+        exchange_echo(&client, &mut node, &address, 100).await;
+    }
+    // The port's owner returns the probe, which must not confirm the path.
+    let mut probe = [0; 128];
+    let (length, source) = socket.recv_from(&mut probe).await.unwrap();
+    socket.send_to(&probe[..length], source).await.unwrap();
+    for _ in 0..20 {
+        exchange_echo(&client, &mut node, &address, 100).await;
+    }
+    assert_eq!(
+        (node.endpoint.read_statistics().sent_datagrams, client.read_statistics().datagram_fallbacks),
+        (0, 0)
+    );
+}

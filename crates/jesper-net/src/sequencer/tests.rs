@@ -28,6 +28,10 @@ struct Pair {
     rng: StdRng,
     loss_probability: f64,
     max_jitter: Duration,
+    /// The probability that a side writes nothing in a step, as with a full socket buffer.
+    block_probability: f64,
+    /// Whether a side reads all of the stream before its datagrams.
+    reads_stream_first: bool,
     datagram_count: usize,
     stream_write_count: usize,
     resent_bytes: usize,
@@ -46,6 +50,8 @@ impl Pair {
             rng: StdRng::seed_from_u64(seed),
             loss_probability: 0.0,
             max_jitter: Duration::ZERO,
+            block_probability: 0.0,
+            reads_stream_first: false,
             datagram_count: 0,
             stream_write_count: 0,
             resent_bytes: 0,
@@ -76,8 +82,10 @@ impl Pair {
         for _ in 0..duration.div_duration_f64(STEP) as usize {
             self.now += STEP;
             for index in 0..2 {
-                self.sides[index].receive_input(self.now);
-                self.send_frames(index, 0);
+                self.sides[index].receive_input(self.now, self.reads_stream_first);
+                if !self.rng.random_bool(self.block_probability) {
+                    self.send_frames(index, 0);
+                }
             }
         }
     }
@@ -88,12 +96,14 @@ impl Pair {
 }
 
 impl Side {
-    fn receive_input(&mut self, now: Instant) {
+    fn receive_input(&mut self, now: Instant, reads_stream_first: bool) {
         while let Some((_, header, frames)) = self.datagrams.pop_front_if(|(arrival, ..)| *arrival <= now) {
             self.sequencer.receive_datagram(header, frames);
         }
         loop {
-            while let Some(frames) = self.sequencer.take_frames(now).unwrap() {
+            let is_deferred =
+                reads_stream_first && self.stream.front().is_some_and(|(arrival, _)| *arrival <= now);
+            while !is_deferred && let Some(frames) = self.sequencer.take_frames(now).unwrap() {
                 self.received.extend_from_slice(&frames);
             }
             match self.stream.pop_front_if(|(arrival, _)| *arrival <= now) {
@@ -161,8 +171,10 @@ fn a_busy_sender_uses_the_stream_and_resends_little() {
 
 #[test]
 fn all_frames_arrive_once_and_in_order_under_loss_and_jitter() {
-    for seed in 0..3000 {
+    for seed in 0..12_000 {
         let mut pair = Pair::new(seed);
+        (pair.reads_stream_first, pair.block_probability) =
+            [(false, 0.0), (true, 0.0), (false, 0.95), (true, 0.95)][seed as usize / 3000];
         pair.loss_probability = [0.0, 0.05, 0.3, 1.0][seed as usize % 4];
         pair.max_jitter = Duration::from_millis([0, 100, 600][seed as usize % 3]);
         for _ in 0..pair.rng.random_range(1..40) {
@@ -172,6 +184,7 @@ fn all_frames_arrive_once_and_in_order_under_loss_and_jitter() {
             pair.send_frames(index, length);
             pair.run_for(STEP * step_count);
         }
+        pair.block_probability = 0.0;
         pair.run_for(Duration::from_secs(4));
         assert!(pair.is_delivered(), "seed {seed}");
         assert!(pair.sides.iter().all(|side| side.sequencer.get_deadline().is_none()), "seed {seed}");
