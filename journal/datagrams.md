@@ -63,3 +63,22 @@ is at about 75%. Whether the datagrams or the host tipped them is not known. The
 
 A connection used to end after 2^24 records, or at most 256 GiB. TLS's own key update needs rustls's buffered or unbuffered connection, which the record layer replaces, and only the former has the exporter that the
 datagrams need. Both ends instead derive the next key from an exported secret when their record counts reach that limit, which needs no message.
+
+## Review
+
+A model that did not write this reviewed it: the sequencer, the keys and nonces, revocation, the buffer limits and the tests' firewall rules. It found no bug. The sequencer's random test read datagrams
+before the stream, unlike a connection, and never blocked a writer; it now covers both orders and blocked writers, and passes. One cost follows from reading and was not measured: all labs share the socket's buffer, so one sender's flood can
+cost the others' connections a loss timeout per probe.
+
+The suspected rise of the put p99 did not recur on a quiet machine with 32 cores. These are alternating runs, without LTO, of
+`benchmarks/main_job.py target/release/jesper-bench --rates 15000 --seconds 10 --warmup 12s --preload 60000`. The later commit also has the node's tick and other changes.
+
+| | b2f8aabb | dd285b49 |
+|---|---|---|
+| Put p50 / p99, ms | 37 / 154, 50 / 150, 32 / 90 | 37 / 128, 36 / 123, 28 / 79 |
+| Get p99, ms | 38, 37, 21 | 29, 33, 25 |
+| Task p50 / p99, ms | 38 / 126, 40 / 137, 34 / 82 | **66 / 160, 70 / 174, 65 / 154** |
+| CPU µs per update, nodes + clients | 1,171 + 425, 1,152 + 421, 1,150 + 423 | 1,162 + 414, 1,159 + 420, 1,147 + 434 |
+| Memory of all nodes, GB | 6.3, 6.3, 6.2 | **6.7, 6.9, 6.8** |
+
+The tasks probably wait for the longer batches of work receipts. The memory's cause was not examined.
