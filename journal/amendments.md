@@ -35,3 +35,5 @@ Each setting's readers were checked for a node that is one amendment behind.
 Each sponsor recomputed the new lab's first replicas and demanded the same nodes, so that the proposer cannot choose them. Any drain changes a weight or a node.
 Tolerating one differing lab would have let a proposer place itself. Instead the labs now follow from the weights at entry, which never change, and any node of a selected lab is
 accepted, because the lab is the unit of trust. If the present weights place the shard elsewhere, it moves while it is still empty.
+
+A model that did not write this reviewed it by reading. The manual said that a node which has missed an amendment can only refuse more, but it also admits writes under a quota that was lowered.

@@ -93,3 +93,8 @@ The command still needs 2 s of CPU time there, so 3 s on 3,000 nodes is possible
 ## 3,000 simulated nodes
 
 With one shard per node, the run needed over 24 GB and had not left its moves and settling time after 11 minutes of CPU time: each of 180 directory nodes verifies and keeps every seal. The default is therefore ten shards per lab.
+
+## Review
+
+A model that did not write this reviewed it, and found one regression. Only directory nodes and a shard's members hold an excess fork, so a new replica's neighbours could not show that its copy was late,
+and an ended penalty restarted on that node. The repeated excess items now count as samples, and a node that held one much earlier answers with its time.

@@ -45,3 +45,6 @@ From 16 to 24 s after the last restart, most nodes used 0.4 to 1.1% of a core. I
 ## What remains
 
 The standby of a shard below 20,000 records keeps an index that it has, although no writer refreshes it. An index that was dropped must be copied whole if both the writer and the standby fail.
+
+A model that did not write this reviewed it by reading, and found no way to lose a saved write. One cost is untested: a node without an index does not answer a comparison of logs.
+If it holds the promises of an unfinished failover, a restarted replica needs three verified replicas or all four.

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use jesper_types::*;
 use rand::seq::IteratorRandom;
 
-use super::{Gossip, GossipMessage, message::send_message, overlay::Group};
-use crate::context::Context;
+use super::{Gossip, GossipMessage, evidence_times::extends_penalty, message::send_message, overlay::Group};
+use crate::{context::Context, gossip_message::ForkTime};
 
 impl Gossip {
     /// Verifies, stores and spreads `evidence`.
@@ -75,7 +75,19 @@ impl Gossip {
         evidence: Evidence,
         first_held_at: Timestamp,
     ) {
-        if self.add_evidence(context, from, evidence.clone()).is_ok() && from.lab == context.me.node.lab {
+        if self.add_evidence(context, from, evidence.clone()).is_err() {
+            return;
+        }
+        // Most neighbours hold no excess item, so their summaries cannot show that a copy of one is late.
+        let id = evidence.compute_id();
+        if evidence.as_fork().is_some() {
+            self.compare_fork_time(context, ForkTime { id, first_held_at });
+        }
+        if let Some(&(_, own_time)) = self.evidence.get_item(&id)
+            && extends_penalty(context, first_held_at, own_time)
+        {
+            send_message(context, from, GossipMessage::ExcessEvidence(evidence, own_time));
+        } else if from.lab == context.me.node.lab {
             self.penalties.record_fork(context, &evidence, first_held_at);
         }
     }

@@ -1,7 +1,8 @@
 //! Finds out when other labs first held a fork, so that a new node or disk does not restart an ended penalty.
 //!
-//! Each summary carries the sender's time of one fork. Only a node that finds its own time much later asks directory
-//! nodes of other labs for theirs. A new fork reaches all nodes together, and therefore causes no request.
+//! Each summary carries the sender's time of one fork, and so does each repeated excess item. Only a node that finds
+//! its own time much later asks directory nodes of other labs for theirs.
+//! A new fork reaches all nodes together, and therefore causes no request.
 
 use std::collections::BTreeMap;
 
@@ -45,10 +46,8 @@ impl Gossip {
 
     /// Queries the times of all running penalties if a peer's `sample` shows that this node got one fork late.
     pub(super) fn compare_fork_time(&mut self, context: &mut Context, sample: ForkTime) {
-        let tolerance = context.membership.limits().fork_penalty_ms * MILLISECOND / TOLERANCE_DIVISOR;
-        let is_late = |(_, time): &(Evidence, Timestamp)| {
-            time.saturating_sub(sample.first_held_at) > tolerance && is_penalty_running(context, *time)
-        };
+        let is_late =
+            |(_, time): &(Evidence, Timestamp)| extends_penalty(context, *time, sample.first_held_at);
         if self.round < self.time_queries.next_round
             || !self.evidence.get_item(&sample.id).is_some_and(is_late)
         {
@@ -111,6 +110,12 @@ impl Gossip {
         let forks = self.evidence.iter_with_ids().filter(|(_, (evidence, _))| evidence.as_fork().is_some());
         forks.map(|(&id, &(_, first_held_at))| ForkTime { id, first_held_at })
     }
+}
+
+/// Returns whether `time` is much later than `earlier_time` of the same fork, and its penalty still runs.
+pub(super) fn extends_penalty(context: &Context, time: Timestamp, earlier_time: Timestamp) -> bool {
+    let tolerance = context.membership.limits().fork_penalty_ms * MILLISECOND / TOLERANCE_DIVISOR;
+    time.saturating_sub(earlier_time) > tolerance && is_penalty_running(context, time)
 }
 
 impl TimeQueries {

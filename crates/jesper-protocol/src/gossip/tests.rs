@@ -11,6 +11,7 @@ use super::evidence_set::MAX_EVIDENCE_PER_SHARD;
 use super::{Gossip, GossipMessage, ShardSize};
 use crate::context::Context;
 use crate::gossip_message::ForkTime;
+use crate::shard::test_values::build_counter;
 use crate::{Output, PeerMessage, SECOND};
 
 /// Both the tick interval and the one-way message delay.
@@ -124,9 +125,15 @@ impl Network {
     }
 
     fn create_fork(&self, sequence: u64, root_bytes: [u8; 2]) -> Evidence {
+        self.create_fork_at(Counter { term: Term::default(), sequence }, root_bytes)
+    }
+
+    fn create_fork_at(&self, counter: Counter, root_bytes: [u8; 2]) -> Evidence {
         let descriptor = self.get_first_descriptor();
         let branches = root_bytes.map(|byte| Branch {
-            head: self.certify_head(&descriptor, sequence, |head| head.tree_root = [byte; 32]).head,
+            head: self
+                .certify_head(&descriptor, 0, |head| (head.counter, head.tree_root) = (counter, [byte; 32]))
+                .head,
             descriptor: descriptor.clone(),
         });
         Evidence::new_fork(branches, Conflict::SameCounter)
@@ -227,6 +234,33 @@ fn empty_disk_does_not_restart_an_ended_penalty() {
     assert!(!is_penalized(&Gossip::new(&mut context), &context));
 }
 
+/// The node learns of the shard late, as a new replica does. Of its neighbours, only directory nodes hold the excess fork.
+#[test]
+fn late_excess_fork_does_not_restart_an_ended_penalty() {
+    let mut network = Network::new(&[1, 1, 1, 1, 1, 1, 40]);
+    let split = network.create_split(&network.get_first_descriptor(), 1, 100);
+    network.inject_message(GossipMessage::Successions(vec![split.clone()]));
+    network.run_for(4 * SECOND);
+    let create_common_fork = |sequence| network.create_fork_at(build_counter(9, sequence), [1, 2]);
+    let mut forks = Vec::from_iter((0..MAX_EVIDENCE_PER_SHARD as u64).map(create_common_fork));
+    let excess_fork = network.create_fork(0, [1, 2]);
+    forks.push(excess_fork.clone());
+    network.inject_message(GossipMessage::Evidence(forks));
+    network.run_for(20 * SECOND);
+    let now = network.pool.membership.limits().fork_penalty_ms * crate::MILLISECOND + 100 * SECOND;
+    network.nodes.values_mut().for_each(|(_, context)| context.now = now);
+
+    let is_penalized = |gossip: &Gossip, context: &Context| !gossip.list_penalized_labs(context).is_empty();
+    let node = network.pool.labs[6].get_node(39);
+    let (gossip, context) = network.nodes.get_mut(&node).unwrap();
+    context.add_succession(&split).unwrap();
+    gossip.publish_evidence(context, excess_fork.clone()).unwrap();
+    assert!(gossip.evidence.is_excess(&excess_fork));
+    assert_eq!(network.count_nodes(is_penalized), 1);
+    network.run_for(10 * SECOND);
+    assert_eq!(network.count_nodes(is_penalized), 0);
+}
+
 #[test]
 fn two_labs_cannot_shorten_a_penalty() {
     let mut network = Network::new(&[2; 6]);
@@ -243,6 +277,7 @@ fn two_labs_cannot_shorten_a_penalty() {
     for (lab_index, node_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         let liar = network.pool.labs[lab_index].get_node(node_index);
         network.deliver_message(liar, target, summary.clone());
+        network.deliver_message(liar, target, GossipMessage::ExcessEvidence(fork.clone(), 0));
         network.deliver_message(liar, target, GossipMessage::ForkTimes(vec![false_time]));
     }
     let is_query = |output: &Output| {
