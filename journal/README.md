@@ -62,6 +62,8 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [key-rotation](key-rotation.md) | One key ring distributes all generations of data keys, so a revocation changes no config |
 | [site-caps](site-caps.md) | At most two members per site, relaxed by the weights at admission |
 | [gossip](gossip.md) | Neighbours on hash-ordered rings spread evidence and owners' sizes |
+| [background-cost](background-cost.md) | Gossip, probes and ticks only on demand halve an idle node's cost; a new fork causes no query |
+| [amendments](amendments.md) | One signed certificate holds all changeable settings; the lease period must not follow it |
 
 ## Quotas and overload
 
@@ -73,6 +75,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [overload-collapse](overload-collapse.md) | Clients' probes and retries kept a saturated lab saturated; one window per replica group ends that |
 | [hot-shard](hot-shard.md) | A congestion window per shard ends the collapse of an overloaded writer |
 | [slow-links](slow-links.md) | Timeouts exclude the time in which the link is busy; a get's traffic fell from up to 4.3 times its size to 1.05 |
+| [pool-monitoring](pool-monitoring.md) | Only a repeated survey sees a lost quorum; its interval grows with the pool |
 
 ## Values, history and files
 
@@ -80,7 +83,10 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 |---|---|
 | [large-values-and-snapshots](large-values-and-snapshots.md) | Large values, removal and snapshots consist of ordinary records |
 | [inline-limit](inline-limit.md) | Values below 1 MiB stay inline, which is two to three times as fast for one caller |
+| [value-distribution](value-distribution.md) | Values reach the replicas through a relay before their commits; the owner sends 1.01 bytes per byte instead of 5 |
 | [chunk-removal](chunk-removal.md) | Chunks are removed only after a saved record that no loss has undone |
+| [long-histories](long-histories.md) | Skip hashes prove an old version without the later ones |
+| [trimming](trimming.md) | An owner-signed trim point frees expired headers, and readers see it |
 | [attested-ages](attested-ages.md) | Members attest ages from their uptime, so wrong wall clocks remove nothing early |
 | [restore-by-time](restore-by-time.md) | A restoration by time refuses a key unless each version's side of that time is proved |
 | [change-feed](change-feed.md) | All five replicas hold a watcher's request; a change arrives in about 100 ms |
@@ -122,6 +128,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [one-machine](one-machine.md) | Why replica groups were first slower on one machine, and the fixes |
 | [one-machine-0.1.0](one-machine-0.1.0.md) | The figures of release 0.1.0: 44,000 updates a second, short of the peak of 50,000 |
 | [time-at-full-size](time-at-full-size.md) | Where 3,000 nodes spend their time, and what requests wait for |
+| [main-job-on-clusters](main-job-on-clusters.md) | What ticks, datagrams and moving writers gain on 60 and 460 servers, and what still sets the tail |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | What the safety rules of release 0.5.0 cost: at 15,000 updates a second, no node CPU time and 7% more memory. Inconclusive at 30,000 |
 | [datagrams](datagrams.md) | A reply in a datagram is its own acknowledgement: a quarter fewer packets with a large MTU |
 | [read-path](read-path.md) | Reads avoid slow and unconnected replicas, and three redirects refresh all routes of an owner |
