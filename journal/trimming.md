@@ -81,8 +81,10 @@ A pool that commit b2f8aabb had written, with 3,000 versions of one key, was ope
 
 ## Review
 
-A model that did not write this reviewed it, mostly by reading. It found no loss and no wrong answer, and two faults that another lab could cause. Both are fixed:
+A model that did not write this reviewed it, mostly by reading. It found no loss and no wrong answer, and three faults, which are fixed:
 
+- A replica whose latest header of a key was corrupt never caught up once the others had trimmed that header, as a purge does at once. Each transfer read it, and no repair could
+  supply it. A transfer now discards a held chain that is trimmed entirely. `trim_corrupt_links` failed on 8 of 8 seeds before.
 - A history read whose start lay between the trim point and the first link walked into freed links. The replica counted a corrupt record and searched for it.
 - The limit of a leaf's charge had also bounded `chain_bytes` and `version`, until the charge omitted trimmed links. A transfer could then store a header whose successor overflows both.
 

@@ -39,6 +39,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     trim_with_false_point,
     trim_history_of_job_file,
     trim_purged_versions,
+    trim_corrupt_links,
     retry_trimmed_request,
     write_after_trim_in_the_future,
     read_trimmed_history,
@@ -174,6 +175,25 @@ pub fn trim_purged_versions(simulation: &mut Simulation, _: Roles) -> CheckResul
         "the purge has left {latest:?}"
     );
     simulation.require_trimmed_copies()
+}
+
+/// Two replicas each have one corrupt link, which the other replicas trim before a repair can copy it.
+pub fn trim_corrupt_links(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    simulation.retry_task(async |client| client.create_namespace(NAMESPACE, Visibility::Shared).await)?;
+    let headers = simulation.put_versions(create_object_key(0))?;
+    simulation.set_clocks(CLOCK_STEP)?;
+    let corrupt_links = [(replicas[0], &headers[5]), (replicas[1], &headers[2])];
+    for (index, header) in corrupt_links {
+        simulation.crash_node(index, false);
+        let node = &mut simulation.nodes[index];
+        node.has_flipped_bits = node.disk.overwrite_bytes(&header.previous.unwrap_or_default(), 8);
+        ensure!(node.has_flipped_bits, Durability, "Node({index}) lacks version {}", header.version);
+    }
+    simulation.retry_task(async |client| client.purge(&create_object_key(0)).await)?;
+    let latest = simulation.list_latest_headers()?.remove(0);
+    ensure!(latest.is_trimmed(VERSION_COUNT), Convergence, "the purge has left {latest:?}");
+    corrupt_links.iter().try_for_each(|&(index, _)| simulation.start_node(index))?;
+    simulation.finish_run()
 }
 
 /// All clocks go back after a trim, so writers accept the id of a trimmed put again.

@@ -340,7 +340,9 @@ impl Ledger {
         check_fields([("retained_bytes", chain.value_bytes <= chain.latest.retained_bytes)])?;
         validate_first_link(&chain.latest, &header)?;
         let summary = LinkSummary::new(&header);
-        let is_connected = header.previous == chain.base_leaf.map(|leaf| leaf.digest);
+        // A held chain that is trimmed entirely is not read, because no replica could repair a corrupt link of it.
+        let is_connected = header.previous == chain.base_leaf.map(|leaf| leaf.digest)
+            && !chain.latest.is_first_link(&header);
         let is_complete = is_connected || import.scope.omits_predecessors(&chain.latest, &header);
         chain.next_digest = header.previous;
         chain.has_purge |= header.is_purge();

@@ -234,3 +234,24 @@ fn a_search_below_the_first_link_reads_no_trimmed_link() {
     assert!(matches!(result, Ok(None)), "{result:?}");
     assert_eq!(node.ledger.get_statistics().failed_record_read_count, 0);
 }
+
+#[test]
+fn a_transfer_needs_no_corrupt_link_that_its_source_has_trimmed() {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    let (mut receiver, _) = TestNode::with_shard(true);
+    put_versions(&mut source, &shard_id, 1..7);
+    let (target, pages) = source.export_to(&receiver, &shard_id);
+    assert!(receiver.import(&shard_id, &target, &pages).unwrap());
+    receiver.run_for_seconds(10);
+    let latest = receiver.ledger.find_record(&shard_id, &create_key("key")).unwrap().unwrap();
+    assert!(receiver.disk.overwrite_bytes(&latest.header.value_hash, 8));
+    assert!(receiver.ledger.find_record(&shard_id, &create_key("key")).is_err());
+
+    source.commit(&shard_id, vec![create_mutation("key", Operation::Purge)]);
+    source.commit(&shard_id, vec![source.create_trim(&shard_id, "key", 7).unwrap()]);
+    let (target, pages) = source.export_to(&receiver, &shard_id);
+    assert!(receiver.import(&shard_id, &target, &pages).unwrap());
+    receiver.run_for_seconds(10);
+    receiver.restart_after_power_loss();
+    assert_eq!(receiver.verify_contents(), source.verify_contents());
+}
