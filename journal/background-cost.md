@@ -98,3 +98,6 @@ With one shard per node, the run needed over 24 GB and had not left its moves an
 
 A model that did not write this reviewed it, and found one regression. Only directory nodes and a shard's members hold an excess fork, so a new replica's neighbours could not show that its copy was late,
 and an ended penalty restarted on that node. The repeated excess items now count as samples, and a node that held one much earlier answers with its time.
+
+It also found the traffic test failing: 24 idle packets per node with 70 nodes, and 37 with 210. The idle phase began a fixed 30 s after the splits, while 38 seals of dividing groups were still to come.
+It now begins after 30 s without a seal, with the same limits and seed, and the medians are 26 and 25.

@@ -89,12 +89,7 @@ impl Load {
             }
             simulation.run_for(20 * MILLISECOND)?;
         }
-        let mut seal_count = None;
-        simulation.wait_until(SETTLING_INTERVAL, SETTLING_TIMEOUT, |simulation| {
-            let counts = simulation.list_cores().map(|(_, core)| core.get_status().counters.certified_seals);
-            let count = counts.sum::<u64>();
-            Ok((seal_count.replace(count) != Some(count)).then_some("the shards keep splitting or moving"))
-        })
+        simulation.wait_for_last_seal(SETTLING_INTERVAL, SETTLING_TIMEOUT)
     }
 
     /// Starts calls at random times for `duration`.

@@ -75,7 +75,8 @@ impl ScaleRun {
             measure(simulation, "Start", run_idle)?;
             load.preload_keys(simulation)?;
             measure(simulation, "Splits and moves", &mut Simulation::split_shards)?;
-            simulation.run_for(SETTLING_DURATION)?;
+            // Groups divide for some time after the splits.
+            simulation.wait_for_last_seal(SETTLING_DURATION, SPLIT_TIMEOUT)?;
             measure(simulation, "Idle", run_idle)?;
             let run_load = &mut |simulation: &mut Simulation| load.run_for(simulation, PHASE_DURATION);
             run_load(simulation)?;
@@ -138,6 +139,16 @@ impl Simulation {
             let blocker = (!requests.is_empty()).then_some("a shard still has several keys");
             requests.into_iter().for_each(|(index, request)| simulation.submit_request(index, request));
             Ok(blocker)
+        })
+    }
+
+    /// Runs until a whole `interval` has passed without a seal.
+    pub(crate) fn wait_for_last_seal(&mut self, interval: u64, timeout: u64) -> CheckResult {
+        let mut seal_count = None;
+        self.wait_until(interval, timeout, |simulation| {
+            let counts = simulation.list_cores().map(|(_, core)| core.get_status().counters.certified_seals);
+            let count = counts.sum::<u64>();
+            Ok((seal_count.replace(count) != Some(count)).then_some("the shards keep splitting or moving"))
         })
     }
 
