@@ -241,7 +241,8 @@ mod tests {
     use super::*;
 
     fn create_health(latency: u64) -> Arc<NodeHealth> {
-        let round_trip = LatencyEstimate { latency: latency.into(), ..Default::default() };
+        let round_trip =
+            LatencyEstimate { latency: latency.into(), minimum: latency.into(), ..Default::default() };
         Arc::new(NodeHealth { round_trip, ..Default::default() })
     }
 
