@@ -39,7 +39,7 @@ mod writer_assignments;
 
 pub use self::core::Core;
 pub use context::Output;
-pub use distribution::DistributionMessage;
+pub use distribution::{DistributionMessage, ValueReference};
 pub use message::{AgeMessage, AgeSample, LinkMessage, PeerMessage, ShardMessage};
 pub use timer::ClockReadings;
 

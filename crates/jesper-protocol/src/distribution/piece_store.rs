@@ -21,6 +21,8 @@ const MAX_TOTAL_BYTES: usize = 256 << 20;
 const RESERVED_LAB_BYTES: usize = 4 << 20;
 /// With this much free disk space beyond all pieces, a writer may have more in flight than the reserve holds.
 const AMPLE_SPACE_BYTES: usize = 512 << 20;
+/// No honest writer's commit is larger. A restored one must still fit in a frame, or no other replica could fetch it.
+const MAX_RESTORED_COMMIT_BYTES: u64 = 2 * MAX_VALUE_BYTES as u64;
 const PIECE_OVERHEAD_BYTES: usize = 1024;
 /// Five direct copies of the largest value take 84 s at 1 Mbit/s.
 const PIECE_LIFETIME: u64 = 120 * SECOND;
@@ -122,13 +124,18 @@ impl PieceStore {
         }
     }
 
-    /// Puts the referenced pieces of `writer` back into `commit`, and frees them. Returns `None` if one is missing.
+    /// Puts the referenced pieces of `writer` back into `commit`, and frees them. Returns `None` if one is missing,
+    /// or if the commit would exceed [`MAX_RESTORED_COMMIT_BYTES`].
     pub fn restore_values(
         &mut self,
         writer: NodeId,
         mut commit: Commit,
         references: &[ValueReference],
     ) -> Option<Commit> {
+        let referenced_bytes: u64 = references.iter().map(|reference| u64::from(reference.byte_count)).sum();
+        if commit.count_bytes() as u64 + referenced_bytes > MAX_RESTORED_COMMIT_BYTES {
+            return None;
+        }
         let CommitBody::Write(mutations) = &mut commit.body else { return None };
         for reference in references {
             let operation = &mut mutations.get_mut(reference.mutation_index as usize)?.operation;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jesper_protocol::{
-    ShardMessage,
+    DistributionMessage, PeerMessage, ShardMessage, ValueReference,
     message::{CertificateNotice, FetchRequest},
 };
 use jesper_types::*;
@@ -25,6 +25,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     fill_memory_without_splitting after set_small_quota,
     send_empty_commit,
     send_too_many_mutations,
+    refer_to_more_than_one_frame,
     certify_only_oldest_commits,
     pad_uncertified_term_starts,
     start_terms_without_end after set_small_quota,
@@ -49,6 +50,8 @@ struct LyingWriter {
     roles: Roles,
     /// The receipts for `owner.last_head`.
     receipts: Vec<Receipt>,
+    /// Whether each value precedes its commit as one piece.
+    sends_pieces: bool,
 }
 
 pub fn set_small_quota(config: &mut Config) {
@@ -99,6 +102,18 @@ pub fn send_empty_commit(simulation: &mut Simulation, roles: Roles) -> CheckResu
 /// Its headers could be 200 times as large as the commit.
 pub fn send_too_many_mutations(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     require_invalid_key_count(simulation, roles, 2000)
+}
+
+/// No replica could send the restored commit to another one.
+pub fn refer_to_more_than_one_frame(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let put = Operation::Put { value: vec![0; MAX_VALUE_BYTES].into(), metadata: Vec::new() };
+    let mut writer = LyingWriter { sends_pieces: true, ..LyingWriter::new(simulation, roles) };
+    for (key_count, is_valid) in [(1, true), (jesper_net::MAX_FRAME_BYTES / MAX_VALUE_BYTES + 1, false)] {
+        let body = create_write(simulation, "data", &put, key_count);
+        let is_accepted = writer.send_commit(simulation, body, 1)?;
+        ensure!(is_accepted == is_valid, Isolation, "{key_count} values: is_accepted is {is_accepted}");
+    }
+    Ok(())
 }
 
 fn require_invalid_key_count(simulation: &mut Simulation, roles: Roles, key_count: usize) -> CheckResult {
@@ -283,7 +298,8 @@ pub(super) fn set_tier(simulation: &mut Simulation, tier: usize) -> CheckResult 
 
 impl LyingWriter {
     fn new(simulation: &mut Simulation, roles: Roles) -> Self {
-        Self { owner: ScriptedOwner::replace_writers(simulation, roles), roles, receipts: Vec::new() }
+        let owner = ScriptedOwner::replace_writers(simulation, roles);
+        Self { owner, roles, receipts: Vec::new(), sends_pieces: false }
     }
 
     fn append_certified(&mut self, simulation: &mut Simulation, body: CommitBody) -> CheckResult<bool> {
@@ -332,8 +348,12 @@ impl LyingWriter {
         let head = simulation.nodes[self.roles.writers[0]].key.sign(simulation.verifier.pool(), head);
         let commit = Arc::new(Commit { head: head.clone(), body });
         for &to in &self.roles.replicas[..replica_count] {
-            let message = ShardMessage::Append { commit: commit.clone(), certificate: None };
-            self.owner.send_message(simulation, to, message);
+            if self.sends_pieces {
+                self.send_commit_in_pieces(simulation, to, Commit::clone(&commit))?;
+            } else {
+                let message = ShardMessage::Append { commit: commit.clone(), certificate: None };
+                self.owner.send_message(simulation, to, message);
+            }
         }
         simulation.run_for(10 * MILLISECOND)?;
         let receipts = self.owner.inbox.take().into_iter().filter_map(|(_, message)| match message {
@@ -344,6 +364,30 @@ impl LyingWriter {
         self.receipts.sort_by_key(|receipt| receipt.member_index);
         self.adopt_replica_head(simulation);
         Ok(self.owner.last_head == head)
+    }
+
+    fn send_commit_in_pieces(
+        &self,
+        simulation: &mut Simulation,
+        to: usize,
+        mut commit: Commit,
+    ) -> CheckResult {
+        let (from, shard, mut references) = (self.roles.writers[0], commit.head.shard, Vec::new());
+        let origin = simulation.nodes[from].id;
+        let mut send = |message| {
+            simulation.send_peer_message(from, to, PeerMessage::Distribution(message));
+            simulation.run_for(10 * MILLISECOND)
+        };
+        let CommitBody::Write(mutations) = &mut commit.body else { unreachable!("only writes have values") };
+        for (mutation, mutation_index) in mutations.iter_mut().zip(0..) {
+            let Operation::Put { value, .. } = &mut mutation.operation else { continue };
+            let (id, bytes) = (u64::from(mutation_index), std::mem::take(value));
+            let (hash, byte_count) = (hash_value(&bytes), bytes.len() as u32);
+            send(DistributionMessage::Announce { shard, id, hash, byte_count, oldest_id: 0 })?;
+            send(DistributionMessage::Piece { origin, id, bytes, relay_mask: 0 })?;
+            references.push(ValueReference { mutation_index, first_id: id, byte_count });
+        }
+        send(DistributionMessage::Append { shard, commit: commit.into(), certificate: None, references })
     }
 
     fn adopt_replica_head(&mut self, simulation: &Simulation) {
