@@ -54,12 +54,27 @@ In the simulator at 20 Mbit/s, two seeds each, an upload of 24 MiB reached 86% o
 - **Waiting for the fifth replica made a lone put of 200 KB take 1.1 s** beside one slow replica. Up to 256 KiB now take no relay, and wait only briefly for the last two.
 - **Wider windows did not speed up a repair.** It stayed at 38 MB/s, because the kernel's send buffer of 4 MiB is the same limit. The prototype's proxy had hidden that.
 
+## Review
+
+A model that did not write this reviewed it, and found two bugs.
+
+- **Audits never finished on a slow link, and filled it.** An auditor repeated its challenge every 2 s with a new nonce, so each answer of 2 MiB arrived too late to count and
+  queued another. The third attempt also asked three more replicas to challenge. The bug is older than the relays. It was behind the failures of `concurrent_gets_fail_on_slow_link`
+  (two runs in three), `upload_over_one_megabit` (seed 8) and probably `upload_through_relays` (seed 2). A challenge now keeps its nonce, and its auditor neither repeats it nor starts
+  another audit for the time of its values at 0.8 Mbit/s. The cost: a silent replica with large values blocks its move after about 25 s instead of 4, and may fail
+  only after twice `repair_grace_ms`.
+
+  | `audit_over_one_megabit`, 180 s | Answers sent | Audits passed |
+  |---|---|---|
+  | Before, two seeds | 137 and 142 | 0 |
+  | After, mean of 12 seeds | 25 | 19 |
+
+- **References let a lying owner exceed the frame limit,** which had been the only bound on a commit's size. A replica accepted 36 MiB, which it could have sent to no other
+  replica (`refer_to_more_than_one_frame`). A restored commit now has at most 8 MiB.
+
 ## What remains
 
-- If every uplink has 1 Mbit/s, a put fails in one of ten seeds (`upload_over_one_megabit`, seed 8), and another seed fell to 22 kB/s with 3.5 owner bytes per byte. A fetch on such a link delays pieces, which causes further fetches.
 - A split makes the client send that shard's held values again: 13% of an upload of 24 MiB. With the moves that follow it the owner sends 1.4 to 2.1 bytes
-  per byte, because learners get direct copies. The scenario's first limit of 1.25 covered only the split, and is now 2.5.
+  per byte, because learners get direct copies. `upload_through_split` allows 1.25 without the moves, and `upload_through_split_and_moves` 2.5.
 - A client uplink of 1 Mbit/s with a queue of 12.5 kB still times out (`put_times_out_behind_short_queue`).
-- Gets over a link of 10 Mbit/s that all nodes share now time out after a fast upload (`concurrent_gets_fail_on_slow_link`). Five of six runs passed without audits or after a
-  restart of the nodes, and the sixth was stopped. So audit answers probably take the link, on connections that relaying has left with a high BBR estimate.
 - The client still has the transfer clock, for downloads and to see bytes leave.

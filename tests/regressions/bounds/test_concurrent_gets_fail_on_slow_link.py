@@ -7,12 +7,10 @@ import os
 import subprocess
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
 
-@pytest.mark.xfail(strict=False, reason="audit answers probably take the link, on connections that relaying has warmed")
 def test_concurrent_gets_fail_on_slow_link(is_control):
     with Pool() as pool:
         pool.start_all()

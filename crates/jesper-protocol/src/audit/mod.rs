@@ -37,6 +37,8 @@ const MAX_PENDING_CHALLENGES: usize = 64;
 const MAX_CHALLENGE_WORK_US: u64 = 64 * MILLISECOND;
 const MAX_PENDING_REPAIRS: usize = 4096;
 const RETRY_INTERVAL: u64 = 2 * SECOND;
+/// An answer may be in transit for this time per byte of its values, which is 0.8 Mbit/s.
+const MAX_TRANSFER_US_PER_BYTE: u64 = 10;
 /// A node's further failures within this time request no recheck.
 const MIN_RECHECK_INTERVAL: u64 = 3 * SECOND;
 /// A challenge fails after this many unanswered attempts while the peer is reachable.
@@ -59,8 +61,11 @@ pub(crate) struct Auditor {
 }
 
 struct Challenge {
+    /// The same in all attempts, so that a late answer counts. `headers` only shrinks, so its length identifies it.
     nonce: u64,
     headers: Vec<RecordHeader>,
+    /// The time of the last attempt, if that has reached a running peer and has no answer yet.
+    sent_at: Option<Timestamp>,
     /// For the spot check that follows if the peer passes.
     secret_sample: Option<SecretSample>,
     /// The retry intervals in which the peer was reachable, and all of them.
@@ -74,6 +79,12 @@ struct Challenge {
 }
 
 impl Challenge {
+    /// Returns whether a slow link may still be carrying the answer, which another attempt would only queue again.
+    fn may_be_in_transit(&self, context: &Context) -> bool {
+        let byte_count: u64 = self.headers.iter().map(|header| u64::from(header.value_size)).sum();
+        self.sent_at.is_some_and(|time| !context.has_elapsed(time, byte_count * MAX_TRANSFER_US_PER_BYTE))
+    }
+
     /// A peer that is mostly down, but never for a whole grace period, gets two of those.
     fn is_overdue(&self, context: &Context) -> bool {
         let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
@@ -107,7 +118,7 @@ impl Challenge {
             return None;
         }
         self.attempt_count = self.attempt_count.min(MAX_ATTEMPT_COUNT - MIN_INHERITED_ATTEMPT_COUNT);
-        self.period_count = self.attempt_count;
+        (self.period_count, self.sent_at) = (self.attempt_count, None);
         Some(successor)
     }
 }
@@ -148,7 +159,11 @@ impl Auditor {
                 }
             }
         }
+        // Only a first attempt delays the next audit, so that a silent peer cannot stop the audits of the others.
+        let is_first_in_transit =
+            |challenge: &Challenge| challenge.attempt_count == 1 && challenge.may_be_in_transit(context);
         if self.sampling.is_none()
+            && !self.challenges.values().any(is_first_in_transit)
             && context.poll_interval(
                 &mut self.audited_at,
                 context.membership.limits().audit_interval_ms * MILLISECOND,
@@ -251,8 +266,9 @@ impl Auditor {
             return;
         }
         let challenge = Challenge {
-            nonce: 0,
+            nonce: context.rng.random(),
             headers,
+            sent_at: None,
             secret_sample,
             attempt_count: 0,
             period_count: 0,
@@ -274,8 +290,8 @@ impl Auditor {
         let shard = local.shard.id;
         let is_reachable = !context.is_down(&peer);
         challenge.attempt_count += u64::from(is_reachable);
+        challenge.sent_at = is_reachable.then_some(context.now);
         if is_reachable {
-            challenge.nonce = context.rng.random();
             let records = challenge.headers.iter().map(get_address).collect();
             context.send_message(
                 peer,
@@ -317,6 +333,8 @@ impl Auditor {
                 } else if find_retained_record(context, &local.shard.id, &get_address(first)).is_some() {
                     record_failure(context, local, peer, first);
                 }
+            } else if challenge.may_be_in_transit(context) && !context.is_down(&peer) {
+                self.challenges.insert((local.shard.id, peer), challenge);
             } else {
                 // Three replicas must withhold their approval to keep `peer` from moving away.
                 if challenge.attempt_count == 2 && !context.is_down(&peer) {
@@ -392,6 +410,7 @@ impl Auditor {
         else {
             return;
         };
+        challenge.sent_at = None;
         let mut failed = None;
         for (header, answer) in std::mem::take(&mut challenge.headers).into_iter().zip(answers) {
             match answer {

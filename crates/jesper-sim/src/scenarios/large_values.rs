@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use jesper_client::DEFAULT_TIMEOUT;
 use jesper_net::measure_payload;
-use jesper_protocol::{DistributionMessage, PeerMessage};
+use jesper_protocol::{DistributionMessage, PeerMessage, ShardMessage, message::AuditMessage};
 use jesper_types::wire::Request;
 
 use super::Roles;
@@ -30,6 +30,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     upload_over_one_megabit after create_wide_area,
     upload_through_crashes after create_wide_area,
     upload_through_split after create_wide_area,
+    upload_through_split_and_moves after create_wide_area,
+    audit_over_one_megabit after create_wide_area,
 ];
 
 const ROUND_TRIP: u64 = 80 * MILLISECOND;
@@ -154,9 +156,53 @@ fn upload_through_crashes(simulation: &mut Simulation, roles: Roles) -> CheckRes
     simulation.finish_run()
 }
 
+/// The split repeats only the values in flight. No replica receives the proposals of the moves that would follow it.
+fn upload_through_split(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    simulation.network.diversion = Some(Box::new(
+        |packet| matches!(&packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Propose(plan))) if !plan.is_split),
+    ));
+    split_during_upload(simulation, roles, 125)
+}
+
 /// The balancer then moves a replica and a writer. Each change repeats the values in flight, and the learner gets a
 /// direct copy of each commit, but the owner still sends at most half of five copies.
-fn upload_through_split(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+fn upload_through_split_and_moves(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    split_during_upload(simulation, roles, 250)
+}
+
+/// An answer takes many retry intervals. Audits still pass, and few answers are sent twice.
+fn audit_over_one_megabit(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    start_upload(simulation, roles, VALUE_COUNT / 8)?.finish(simulation)?;
+    limit_uplinks(simulation, 125_000)?;
+    let answer_count = Rc::new(Cell::new(0));
+    let counter = answer_count.clone();
+    simulation.network.filter = Some(Box::new(move |packet| {
+        if let Payload::Peer(message @ PeerMessage::Audit(_, AuditMessage::Answer { .. })) = &packet.payload {
+            counter.update(|count| count + u64::from(message.is_bulk()));
+        }
+        false
+    }));
+    let count_passed_audits = |simulation: &Simulation| -> u64 {
+        simulation.list_cores().map(|(_, core)| core.get_status().counters.passed_audits).sum()
+    };
+    let initial_count = count_passed_audits(simulation);
+    simulation.run_for(180 * SECOND)?;
+    let (passed_count, answer_count) = (count_passed_audits(simulation) - initial_count, answer_count.get());
+    simulation.statistics.add_count("passed audits", passed_count);
+    simulation.statistics.add_count("audit answers", answer_count);
+    ensure!(
+        passed_count >= 10 && answer_count <= 3 * passed_count,
+        Robustness,
+        "passed_count is {passed_count}, and answer_count is {answer_count}"
+    );
+    Ok(())
+}
+
+fn split_during_upload(
+    simulation: &mut Simulation,
+    roles: Roles,
+    max_owner_byte_percent: u64,
+) -> CheckResult {
     limit_uplinks(simulation, BYTES_PER_SECOND)?;
     let shard = simulation.list_targets()[0].last_head.shard;
     let upload = start_upload(simulation, roles, VALUE_COUNT)?;
@@ -165,7 +211,7 @@ fn upload_through_split(simulation: &mut Simulation, roles: Roles) -> CheckResul
     let report = upload.finish(simulation)?;
     let is_split = simulation.require_put()?.get_saved_write().is_some_and(|saved| saved.shard.id != shard);
     ensure!(
-        is_split && report.owner_byte_percent <= 250,
+        is_split && report.owner_byte_percent <= max_owner_byte_percent,
         Robustness,
         "is_split is {is_split}; got {report:?}"
     );
