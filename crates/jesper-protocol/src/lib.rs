@@ -12,6 +12,7 @@ mod core;
 mod damaged_store;
 mod disk_stalls;
 mod distribution;
+mod distribution_message;
 mod divergence;
 pub mod gossip;
 mod gossip_message;
@@ -39,7 +40,7 @@ mod writer_assignments;
 
 pub use self::core::Core;
 pub use context::Output;
-pub use distribution::{DistributionMessage, ValueReference};
+pub use distribution_message::{DistributionMessage, ValueReference};
 pub use message::{AgeMessage, AgeSample, LinkMessage, PeerMessage, ShardMessage};
 pub use timer::ClockReadings;
 

@@ -10,7 +10,8 @@ use jesper_types::{
 use super::Core;
 use crate::{
     context::Output,
-    distribution::{DistributionMessage, HeldWrites, PieceStore},
+    distribution::{HeldWrites, PieceStore},
+    distribution_message::DistributionMessage,
     message::{PeerMessage, ShardMessage},
 };
 

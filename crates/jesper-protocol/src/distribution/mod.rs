@@ -7,7 +7,6 @@
 //! All of this state is in memory, and no receipt depends on it: a replica that lacks a piece fetches the commit.
 
 mod held_writes;
-mod message;
 mod peers;
 mod piece_sender;
 mod piece_store;
@@ -15,11 +14,9 @@ mod window;
 
 use jesper_types::{NodeId, REPLICA_COUNT};
 
-pub use self::message::{DistributionMessage, ValueReference};
 pub(crate) use self::{held_writes::HeldWrites, piece_store::PieceStore};
+use crate::distribution_message::{DistributionMessage, ReplicaMask, ValueReference};
 
-/// One bit per index in a descriptor's replicas.
-pub type ReplicaMask = u8;
 pub(crate) type Replicas = [NodeId; REPLICA_COUNT];
 type Outbox = Vec<(NodeId, DistributionMessage)>;
 

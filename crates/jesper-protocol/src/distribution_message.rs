@@ -6,8 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_types::{Commit, Hash, NodeId, ShardId};
 
-use super::ReplicaMask;
 use crate::message::CertificateNotice;
+
+/// One bit per index in a descriptor's replicas.
+pub type ReplicaMask = u8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum DistributionMessage {
