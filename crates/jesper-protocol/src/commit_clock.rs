@@ -131,7 +131,7 @@ impl CommitClock {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shard::test_values::START_TIME;
+    use crate::test_values::START_TIME;
 
     const LATENCY: u64 = 80 * MILLISECOND;
     const GRACE_PERIOD: u64 = LATENCY / GRACE_DIVISOR;

@@ -30,6 +30,8 @@ mod receipt_cache;
 mod reservation_table;
 mod rollback;
 mod shard;
+#[cfg(test)]
+mod test_values;
 mod timer;
 mod transfer_budget;
 mod unlogged_heads;

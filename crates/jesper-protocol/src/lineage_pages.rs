@@ -40,7 +40,7 @@ impl LineageRequest {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shard::test_values::TestLineage;
+    use crate::test_values::TestLineage;
 
     /// Follows the answers as a node does. Returns the number of successions received.
     fn copy_lineage(source: &TestLineage, receiver: &mut ShardRegistry) -> usize {

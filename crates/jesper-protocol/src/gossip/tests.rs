@@ -11,7 +11,7 @@ use super::evidence_set::MAX_EVIDENCE_PER_SHARD;
 use super::{Gossip, GossipMessage, ShardSize};
 use crate::context::Context;
 use crate::gossip_message::ForkTime;
-use crate::shard::test_values::build_counter;
+use crate::test_values::build_counter;
 use crate::{Output, PeerMessage, SECOND};
 
 /// Both the tick interval and the one-way message delay.

@@ -43,8 +43,6 @@ mod role;
 mod seal_plans;
 mod surplus_index;
 mod term_opening;
-#[cfg(test)]
-pub(crate) mod test_values;
 mod unfinished_replays;
 mod validation;
 mod witnesses;
@@ -72,6 +70,8 @@ pub(crate) use self::{
     donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, placement::is_permanently_removed,
     read_barriers::BarrierRequest, write_queue::MAX_COMMIT_MUTATIONS,
 };
+#[cfg(test)]
+use crate::test_values;
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
 pub(crate) struct LocalShard {
