@@ -362,3 +362,33 @@ A build without two rules also failed, so these fault scripts do reach them:
 Power losses, because tmpfs drops no unsynced write; separate machines, the release build and large pools; a lying owner with an accomplice, which only `model/` and the simulator
 check; a replica that fetches values on demand; unreadable files; leases of 10 minutes; clients' clocks; key rotation, admissions and removals; work receipts, quotas, S3, Python and upgrades.
 Barriers were not counted on the nodes: a read of another lab counts as one if it ran wholly while two replicas were down. The client library, not the checker, verifies signatures.
+
+## Repeated after ticks, datagrams, relays and trimming (2027-01-10)
+
+Another model that wrote none of the code extended the same check, at load averages of 100 to 240. Partitions now block UDP too. After the recovery, each pool
+must also save a put to every tenth key, which would show a lasting stall of one shard's writes.
+
+| Commit | Pools | Operations | Saved writes | Faults | Violations | Planted errors detected |
+|---|---|---|---|---|---|---|
+| c4e542eb, before trimming | The seven above, without those puts | 228,481 | 34,125 | 101 | None | 21 of 21 |
+| 4db71c55 | Those and seven new ones | 638,498 | 118,489 | 224 | None | 30 of 30; two more could not be planted |
+
+The new pools, at 4db71c55:
+
+| Promise | Faults | What was recorded |
+|---|---|---|
+| Datagrams change no answer, and UDP is optional | An MTU of 1,500 bytes and a liar. UDP blocked alone, TCP blocked alone, and random loss | 5,024 saves beside 124 lost, 118 reordered, 1,358 duplicated, 160 replayed and 139 corrupted datagrams |
+| A started replica votes only with a lease | Three or all six members restart in a partition with half of the directory nodes | No answer and 61 refused reads. With one more directory node, 2,490 saves in 20 s |
+| Moves of writers and dropped indexes lose nothing | 22 faults in labs of three nodes: the writer is slowed, stopped, paused, cut off, emptied or rolled back, or killed and then its successor | 4,010 saves and two failed writes. One shard's writer left a running node five times |
+| Large values that precede their commits stay intact | 24 faults with delays of up to 15 ms, including full, old and empty disks, and a liar | 337 saved values of 32 KiB to 2.6 MB |
+| An overload costs no answer, and ends | Three times, 3,000 concurrent callers while all nodes share one core; once the writer is killed, once a replica paused | 43,157 saves and 7,380 refusals. No read was refused in the 6 s after each |
+| Only removed versions that are ten minutes old are trimmed, and never the latest | All wall clocks run 41 times too fast, with `gc`, purges and 12 faults, mostly of disks | 447 trimmed versions, and 67 reads of one. The checker takes trimmed links from earlier answers |
+| Of two amendments from the same settings, one takes effect, and a lower quota deletes nothing | Pairs are published at once during 14 outages; every third sets a quota of 100 KB | 29 confirmed and 28 refused. All 16 with too few signatures were refused, and every lab ended with the last one |
+
+The checker had two faults of its own. It reported `IncompletePurge` during an overload as an unexpected error, although that is a documented result; it now requires the purge's
+tombstone instead. And one record had no feed from the beginning, by chance, so the planting of errors stopped early; one feed now always starts there.
+
+Eleven writes failed with exit code 4 instead of 8 while the quota was 100 KB. All used an explicit request id, where the load cancels and retries attempts, so an earlier attempt could still apply.
+
+Not covered, beside the list above: a relay that forges or withholds pieces while it runs, because the lying node has no such lie. Relayed pieces, write batches and skipped replicas were not counted
+on the nodes; the load only meets their conditions.
