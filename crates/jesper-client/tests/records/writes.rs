@@ -310,8 +310,8 @@ fn a_resumption_continues_in_the_successors_of_a_sealed_shard() {
 #[test]
 fn reports_of_an_unreachable_writer_reach_the_node_that_can_take_over() {
     // In the last case, the third node is unreachable too, so the write must return to the second.
-    for (successor_index, delay_us, unreachable_indexes) in
-        [(2, 2_000_000, &[0][..]), (1, 6_000_000, &[0, 2])]
+    for (successor_index, delay_us, unreachable_indexes, value_size) in
+        [(2, 2_000_000, &[0][..], 5), (2, 2_000_000, &[0], 1_000_000), (1, 6_000_000, &[0, 2], 5)]
     {
         for is_silent in [true, false] {
             let mut pool = FakePool::with_lab_size(0, 3);
@@ -338,14 +338,25 @@ fn reports_of_an_unreachable_writer_reach_the_node_that_can_take_over() {
                     _ => pool.respond(request),
                 })
             };
-            let result = run_operation(&client, client.put(create_key("a"), "value"), react);
+            let result = run_operation(&client, client.put(create_key("a"), vec![0; value_size]), react);
             assert!(
                 result.is_ok(),
-                "successor_index {successor_index}, is_silent {is_silent}: {:?}",
+                "successor_index {successor_index}, value_size {value_size}, is_silent {is_silent}: {:?}",
                 result.err()
             );
         }
     }
+}
+
+#[test]
+fn polls_of_an_upload_do_not_delay_the_failover_from_a_silent_writer() {
+    let mut pool = FakePool::with_lab_size(0, 2);
+    let writer = pool.keys.membership.list_writers(&pool.shards[0].descriptor)[0];
+    let client = create_client(&pool).with_timeout(std::time::Duration::from_secs(2));
+    let react = |node, request: &Request| {
+        if node == writer { Reaction::Ignore } else { pool.respond(request).into() }
+    };
+    run_operation(&client, client.put(create_key("a"), vec![0; 64 << 10]), react).unwrap();
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
+use jesper_client::select_request_lane;
+use jesper_net::Lane;
 use jesper_types::{Operation, Timestamp, status::ShardRole, wire::Request};
 
 use super::{Roles, campaigns::get_certified_term};
@@ -289,8 +291,10 @@ pub fn disconnect_slow_client_from_writer(
     let captured = uploads.clone();
     simulation.block_links(&[Endpoint::Client(0)], &[writer]);
     simulation.network.diversion = Some(Box::new(move |packet| {
-        let is_upload =
-            matches!(packet.payload, Payload::Request(_, Request::Write(_))) && packet.destination != writer;
+        // A preflight has no value, and takes the control connection like a probe.
+        let is_upload = packet.destination != writer
+            && matches!(&packet.payload, Payload::Request(_, request @ Request::Write(_))
+                if select_request_lane(request) == Lane::Bulk);
         captured.borrow_mut().extend(is_upload.then(|| packet.clone()));
         is_upload
     }));

@@ -24,6 +24,8 @@ const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 const TIMEOUT_SCALE_KIB: u64 = 1024;
 /// A node takes over after 2 s of reports. One that still redirects after reports for this time cannot take over.
 const MAX_REPORT_DURATION_US: u64 = 2_250_000;
+/// The pause between the preflights on a node that redirects them to an unreachable writer.
+pub(super) const REPORT_INTERVAL_US: u64 = 250_000;
 
 /// One write's reports to `node` that the writer is unreachable.
 pub(super) struct ReportSeries {
@@ -40,7 +42,7 @@ impl<E: Environment> Submission<'_, E> {
         if probe_at > now {
             return Some(probe_at);
         }
-        if self.get_last_probe_time(node).is_none_or(|time| time < probe_at) {
+        if self.find_first_probe_time(node, probe_at).is_none() {
             self.last_probe = Some((node, now));
             // Small writes share a probe. Its timeout does not grow with the value.
             if self.has_large_value() {
@@ -55,8 +57,8 @@ impl<E: Environment> Submission<'_, E> {
 
     /// Returns when the latest open attempt on `node` times out.
     pub(super) fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
-        let (probe_at, sent_at) = (self.get_probe_time(node)?, self.get_send_time(node, Purpose::Attempt)?);
-        let probed_at = self.get_last_probe_time(node).filter(|&time| time >= probe_at);
+        let (probe_at, sent_at) = (self.get_probe_time(node)?, self.get_attempt_time(node)?);
+        let probed_at = self.find_first_probe_time(node, probe_at);
         // An attempt on a node that is already silent follows a redirect or has no alternative.
         let silent_at = self.exchange.client.view().get_health(node).write_liveness.get_silence_time();
         let timeouts = [
@@ -122,6 +124,27 @@ impl<E: Environment> Submission<'_, E> {
         }
     }
 
+    /// Selects `node` again, or the next node once `node` has declined, if a large value still has an open attempt on the
+    /// unreachable `writer`. A second attempt there would delay each report by a timeout that grows with the value.
+    /// Returns false, and changes nothing, otherwise or if no node may take over.
+    pub(super) fn try_skip_unreachable_writer(&mut self, node: NodeId, writer: NodeId) -> bool {
+        if !self.has_large_value()
+            || self.target != Some(node)
+            || !self.is_unreachable(writer)
+            || self.get_attempt_time(writer).is_none()
+        {
+            return false;
+        }
+        if !self.has_declined_takeover(node) {
+            self.resend_at = self.exchange.now + REPORT_INTERVAL_US;
+            return true;
+        }
+        let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
+        let next = writers.into_iter().find(|&other| self.may_take_over(other));
+        self.target = next.or(self.target);
+        next.is_some()
+    }
+
     fn send_probe(&mut self, node: NodeId) {
         let range = KeyRange::point(self.request.key.as_bytes());
         self.exchange.send_request(
@@ -135,7 +158,7 @@ impl<E: Environment> Submission<'_, E> {
     /// the value, and its age excludes the time of transfers, so a slow upload does not expire it.
     fn is_unreachable(&self, node: NodeId) -> bool {
         let replied_at = self.exchange.client.view().get_health(node).write_liveness.get_reply_time();
-        let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time > replied_at);
+        let probed_at = self.list_open_probe_times(node).filter(|&time| time > replied_at).min();
         let failure = self.attempts.find_failure(node);
         self.is_silent(node)
             || probed_at.is_some_and(|time| time + self.scale_timeout(PROBE_TIMEOUT_US) <= self.exchange.now)
@@ -155,7 +178,7 @@ impl<E: Environment> Submission<'_, E> {
         let failure = self.attempts.find_failure(node);
         !self.has_declined_takeover(node)
             && !self.is_unreachable(node)
-            && self.get_send_time(node, Purpose::Attempt).is_none()
+            && self.get_attempt_time(node).is_none()
             && failure.is_none_or(|failure| {
                 matches!(failure.answer, NodeOutcome::Refused(Refusal::NotWriter { .. }))
             })
@@ -187,26 +210,30 @@ impl<E: Environment> Submission<'_, E> {
 
     /// Returns when `node`, which has an open attempt, must be probed. Replies to any write of this lab delay that.
     fn get_probe_time(&self, node: NodeId) -> Option<Timestamp> {
-        let sent_at = self.get_send_time(node, Purpose::Attempt)?;
+        let sent_at = self.get_attempt_time(node)?;
         let health = self.exchange.client.view().get_health(node);
         let active_at = sent_at.max(health.write_liveness.get_reply_time());
         let timeout = SILENCE_TIMEOUT_US.max(2 * health.write_liveness.get_slow_reply_latency(active_at));
         Some(health.overloaded_until.load(Relaxed).max(active_at + timeout))
     }
 
-    fn get_last_probe_time(&self, node: NodeId) -> Option<Timestamp> {
+    /// The first probe counts, because the polls of an upload are probes too, and continue while `node` is silent.
+    fn find_first_probe_time(&self, node: NodeId, since: Timestamp) -> Option<Timestamp> {
         let shared_time = self.last_probe.filter(|(probed, _)| *probed == node).map(|(_, time)| time);
-        self.get_send_time(node, Purpose::Probe).max(shared_time)
+        self.list_open_probe_times(node).chain(shared_time).filter(|&time| time >= since).min()
     }
 
-    /// A preflight counts as an attempt.
-    pub(super) fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
-        let is_probe = purpose == Purpose::Probe;
-        let mut calls = self.exchange.calls.iter();
-        let call = calls.rfind(|call| call.node == node && (call.purpose == Purpose::Probe) == is_probe);
+    fn list_open_probe_times(&self, node: NodeId) -> impl Iterator<Item = Timestamp> {
+        let calls = self.exchange.calls.iter();
+        calls.filter(move |call| (call.node, call.purpose) == (node, Purpose::Probe)).map(|call| call.sent_at)
+    }
+
+    /// Returns when the latest open attempt or preflight on `node` was sent.
+    pub(super) fn get_attempt_time(&self, node: NodeId) -> Option<Timestamp> {
+        let call =
+            self.exchange.calls.iter().rfind(|call| call.node == node && call.purpose != Purpose::Probe);
         // A node that never answers an attempt may still be the writer, so it eventually gets another one.
-        let is_lost =
-            |sent_at| !is_probe && self.attempted_at > sent_at + self.scale_timeout(2 * MAX_ATTEMPT_TIME_US);
+        let is_lost = |sent_at| self.attempted_at > sent_at + self.scale_timeout(2 * MAX_ATTEMPT_TIME_US);
         call.map(|call| call.sent_at).filter(|&sent_at| !is_lost(sent_at))
     }
 }

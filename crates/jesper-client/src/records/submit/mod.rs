@@ -17,7 +17,7 @@ use jesper_types::{
 
 pub(super) use self::upload_credit::UploadCredit;
 use self::{
-    failover::{ReportSeries, SILENCE_TIMEOUT_US},
+    failover::{REPORT_INTERVAL_US, ReportSeries, SILENCE_TIMEOUT_US},
     large_values::Upload,
 };
 use super::{
@@ -153,12 +153,12 @@ impl<'a, E: Environment> Submission<'a, E> {
                 let health = self.exchange.client.view().get_health(call.node);
                 health.write_liveness.record_reply(self.exchange.now);
             }
-            let (node, result) = match event {
+            let (call, result) = match event {
                 Event::Reply(call, Ok(Response::Conflict { .. })) if call.purpose == Purpose::Preflight => {
                     self.confirm_writer(call.node);
                     continue;
                 }
-                Event::Reply(call, result) if call.purpose != Purpose::Probe => (call.node, result),
+                Event::Reply(call, result) if call.purpose != Purpose::Probe => (call, result),
                 Event::Reply(call, Ok(Response::UploadStatus(status))) => {
                     self.record_upload_status(call.node, status);
                     continue;
@@ -182,15 +182,15 @@ impl<'a, E: Environment> Submission<'a, E> {
                 }
             };
             let result = match result {
-                Ok(response) => self.handle_response(node, response).await?,
+                Ok(response) => self.handle_response(call.node, response).await?,
                 Err(answer) => Err(answer),
             };
             match result.and_then(require_receipts) {
                 Ok(saved) => {
-                    self.record_saved_value(node);
+                    self.record_saved_value(call.node);
                     return Ok(Some(saved));
                 }
-                Err(answer) => self.handle_failure(node, answer)?,
+                Err(answer) => self.handle_failure(call.node, call.purpose, answer)?,
             }
         }
     }
@@ -291,7 +291,7 @@ impl<'a, E: Environment> Submission<'a, E> {
     }
 
     /// Records `answer` and selects the next attempt, or fails if no retry can succeed.
-    fn handle_failure(&mut self, node: NodeId, answer: NodeOutcome) -> Result<()> {
+    fn handle_failure(&mut self, node: NodeId, purpose: Purpose, answer: NodeOutcome) -> Result<()> {
         self.attempts.has_lost_attempt |= match &answer {
             NodeOutcome::Unreachable(error) => !error.is_unsent,
             NodeOutcome::Refused(refusal) => matches!(refusal, Refusal::OutcomeUnknown(_)),
@@ -305,6 +305,9 @@ impl<'a, E: Environment> Submission<'a, E> {
             _ => None,
         };
         hint.inspect(|writer| self.report_unreachable_writer(node, *writer));
+        if hint.is_some_and(|writer| self.try_skip_unreachable_writer(node, writer)) {
+            return Ok(());
+        }
         if hint.is_some() && self.target == Some(node) && self.redirect_count < MAX_IMMEDIATE_REDIRECTS {
             (self.target, self.redirect_count) = (hint, self.redirect_count + 1);
             self.publish_writer(hint);
@@ -312,7 +315,10 @@ impl<'a, E: Environment> Submission<'a, E> {
         }
         let retry_at = self.exchange.compute_retry_time(count, &answer);
         let total_count: u64 = self.attempts.failures.iter().map(|failure| u64::from(failure.count)).sum();
-        self.resend_at = self.exchange.now + total_count * self.get_value_size() / RESEND_BYTES_PER_US;
+        // A preflight carries no value, and a long pause would interrupt the reports of an unreachable writer.
+        let max_delay = if purpose == Purpose::Preflight { REPORT_INTERVAL_US } else { u64::MAX };
+        self.resend_at =
+            self.exchange.now + max_delay.min(total_count * self.get_value_size() / RESEND_BYTES_PER_US);
         self.attempts.failures.retain(|failure| failure.node != node);
         self.attempts.failures.push(Failure { node, answer: answer.clone(), count: count + 1, retry_at });
         // One unreachable node only starts a failover.

@@ -5,7 +5,7 @@
 
 use jesper_types::{NodeId, Timestamp};
 
-use super::{Purpose, Submission};
+use super::Submission;
 use crate::records::Environment;
 
 /// A write that waits for another one's search checks its result this often.
@@ -25,7 +25,7 @@ impl<E: Environment> Submission<'_, E> {
             return None;
         }
         let is_new_writer = |&(node, saved_at): &(NodeId, Timestamp)| {
-            saved_at > self.attempted_at && self.get_send_time(node, Purpose::Attempt).is_none()
+            saved_at > self.attempted_at && self.get_attempt_time(node).is_none()
         };
         let Some((writer, _)) = route.last_writer.lock().filter(is_new_writer) else {
             return Some(now + SEARCH_POLL_INTERVAL_US);
