@@ -90,16 +90,21 @@ fn queued_chunks_follow_a_change_of_the_writer() {
     let pool =
         TestPool::start_with(&DevLayout { node_counts: vec![2, 1, 1, 1, 1, 1], ..DevLayout::default() });
     pool.run(0, &["namespace", "create", "data"]).assert_success();
-    let location = pool.run(0, &["--json", "locate", "lab-00:data/large"]).parse_json();
-    let preferred = pool.find_node(location["writer"].as_str().unwrap()).unwrap();
-    preferred.stop().unwrap();
-    pool.run(0, &["--timeout", "60s", "put", "-", "lab-00:data/empty"]).assert_success();
+    let locate_writer = || {
+        let location = pool.run(1, &["--timeout", "60s", "--json", "locate", "lab-00:data/large"]);
+        location.parse_json()["writer"].as_str().unwrap().to_owned()
+    };
+    let first_writer = locate_writer();
     let (upload, value) = (RateLimit::new(TEN_MBIT), build_value(16 * MIB));
     let _proxies = start_proxies(&pool, |_| (upload.clone(), RateLimit::new(UNLIMITED)));
     std::thread::scope(|scope| {
         scope.spawn(|| {
             wait_until("a chunk is sent", || upload.byte_count.load(Relaxed) > MIB as u64);
-            pool.start_nodes([preferred]).unwrap();
+            // The node keeps running. The uploader keeps its own node list, whose version is higher.
+            let lab_directory = pool.directory().join("lab-00");
+            pool.run(1, &["node", "drain", &first_writer, "--lab-dir", lab_directory.to_str().unwrap()])
+                .assert_success();
+            wait_until("the writer changes", || locate_writer() != first_writer);
         });
         pool.run_with_stdin(0, &["put", "-", "lab-00:data/large"], &value).assert_success();
     });
