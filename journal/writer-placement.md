@@ -98,3 +98,9 @@ The full-size runs had about 1,000 groups, where the rule gives 600. The likely 
 - **A writer that is down needs no question.** After a partition the first node still considered its successor down, and deposed it. With that fixed, 7 of 12 seeds still failed, on a late report of a broken connection, and then 2 of 100, on an answer from before that report.
 - **Two smoothings of the utilization in a row** took the whole 10 s on a machine that went from idle to saturated.
 - **One long pause counted like repeated stalls** on an idle node, whose few samples each have a large weight.
+
+## Review
+
+A model that did not write this reviewed it. It found no way for another lab to assign or stall a writer, or to move more than one replica per lab and day, to that lab's other candidate.
+The test of a writer change during a slow upload had relied on the immediate failback. It now drains the writer's node, and sends 18 MiB for 16 MiB.
+With a paused writer instead, it sent 26 to 28 MiB. The likely cause is that socket buffers fill first, and that chunks queued for a silent node are not withdrawn.
