@@ -372,6 +372,7 @@ must also save a put to every tenth key, which would show a lasting stall of one
 |---|---|---|---|---|---|---|
 | c4e542eb, before trimming | The seven above, without those puts | 228,481 | 34,125 | 101 | None | 21 of 21 |
 | 4db71c55 | Those and seven new ones | 638,498 | 118,489 | 224 | None | 30 of 30; two more could not be planted |
+| 918dd29b | The same | 684,225 | 123,002 | 217 | None | 32 of 32 |
 
 The new pools, at 4db71c55:
 
