@@ -62,6 +62,20 @@ Further failures on the way:
 **Costs.** Saturated machines are shared between client processes, not between labs. An overload that lasts for minutes raises the latency of accepted writes to about 3 s.
 A writer that was just slow is replaced up to 1.5 s later.
 
+## The final code on real processes
+
+`wide_area.py overload --labs 8 --servers 8 --clients 4`, with 12 machines on 8 cores of a busy host, so the generator competed with the nodes. One run per column, and no violation in any.
+All columns have the node-wide commit clock and the byte credit for large values, which by themselves already ended the collapse in this milder plan.
+
+| | Without this change | With it | With it, again | With it, but uploads postpone no wait for a window |
+|---|---|---|---|---|
+| Saved of an excess of 1,800/s | 452 | 1,065 | 1,435 | 574 |
+| Highest put p99 in the overload | 11 s | 21 s | 13 s | 15 s |
+| Refusals in the next 5 s; in the 15 s after those | 114; 0 | 986; 402 | 7; 0 | 18; 0 |
+
+The second column missed the recovery, and we did not find out why. The last column tested one guess, showed no clear gain, and was not kept.
+The plan `growth`, without the inherited nonces and the new windows, had all 8 owners within 250 ms after its first 10 s, and no refusal.
+
 ## Outages
 
 Every unreachable replica started a discovery for its shard: five requests, two of them to a random lab. With a tenth of the nodes down, 41% of the shards have such a replica.
