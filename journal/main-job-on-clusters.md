@@ -7,3 +7,73 @@ CPU time, or 3,000 processes. So:
 
 1. On 60 real one-core servers, how far do they raise the rate at which every owner meets 250 ms, against the code before them on the same machines?
 2. On 3,000 nodes, which owners still fail at 50,000 and 100,000 updates/s and why, does an overloaded lab recover, and what does the outage cost?
+
+All builds were optimized without LTO. Tunnels use the machines' own cores, processors differ by up to a factor of two, and every figure is from **one run**. A refusal counts as at least 10 s.
+
+## 60 servers
+
+180 nodes and 16 two-core clients, with the layout of `docs/scale.md` and phases of 25 to 30 s. `f298388f` ran first, and `b2f8aabb` then on the same machines. The new code had the tick,
+datagrams, the read path, gossip and moving writers, but not yet the clients' windows. Each cell is old / new.
+
+| Updates/s | Owners within 250 ms | Put p50 | Put p99 | Get p99 | Median CPU % | Packets | Node CPU µs | Terms |
+|---|---|---|---|---|---|---|---|---|
+| 4,500 | 44 / 55 | 135 / 153 | 376 / 491 | 323 / 274 | 54 / 44 | 24.0 / 16.7 | 2,799 / 2,524 | 17 / 67 |
+| 6,600 | 28 / 42 | 145 / 159 | 462 / 307 | 520 / 241 | 74 / 61 | 20.6 / 14.3 | 2,312 / 2,033 | 49 / 151 |
+| 9,000 | 35 / 40 | 151 / 161 | 434 / 892 | 540 / 360 | 78 / 64 | 18.3 / 12.9 | 1,943 / 1,761 | 62 / 196 |
+| 13,000 | 3 / 23 | 227 / 180 | 2,883 / 524 | 1,556 / 409 | 94 / 79 | 16.6 / 11.8 | 1,492 / 1,404 | 113 / 231 |
+
+Packets fell by 30% and node CPU time by 6 to 12%. More owners pass at each rate, but all 60 at none, and the put p99 is worse at two of the four.
+
+**Our mistake:** the script stopped the new code's pool when the plan ended, while its clients were still reading back. They reported 940 violations. The 320 that they listed were all
+"unreadable after the run", so that run's final check is void, and its five refused puts may have the same cause. The old code's run had no violation.
+
+## 3,000 nodes, even layout
+
+`full-size.plan` with the code of `996f5dc0`, on the layout of [the earlier run](time-at-full-size.md), with 1,260 to 1,390 groups. The 40 clients had six or eight cores and five threads.
+
+| Updates/s offered | 25,000 | 50,000 | 50,000, outage | 50,000, 10 s after the restart | 100,000 | 25,000, 5 s later |
+|---|---|---|---|---|---|---|
+| Owners within 250 ms (earlier run) | 35 (33) | 17 (3) | 0 | 4 | 0 | 8 |
+| Put p50 / p99 | 145 / 2,293 (122 / 819) | 172 / timeout | 223 / timeout | 196 / timeout | 303 / timeout | 172 / timeout |
+| Puts refused | 0.15% (0.16%) | 4.0% (13%) | 11% | 9.3% | 16% | 4.8% |
+| Get / range p99 | 389 / 548 | 3,833 / 7,667 | timeout | 2,490 / 3,473 | timeout | 999 / 1,556 |
+| Packets; node CPU µs | 20; 3,274 (29; 3,524) | 17; 2,406 (27; 2,706) | 23; 3,156 | 20; 2,849 | 16; 1,806 | 32; 5,525 |
+| Median CPU % | 50 | 67 | 79 | 76 | 90 | 69 |
+| Terms; seals | 1,541; 636 (207; 207) | 3,062; 1,088 | 5,694; 2,283 | 3,007; 3,549 | 3,036; 839 | 2,408; 3,636 |
+
+- In the outage, 1.54% of the shards had no quorum, against a predicted 1.72%. But 10% of the puts **with** a quorum were refused. Packets per saved update rose by 37%; the goal is 25%.
+- Evidence of the 54 forks that could be injected reached every lab within 4.4 s. The 60 tallies that were requested 10 s after the restart differed, and the slowest took 95 s.
+- 37 clients found no violation in their own histories. Three exhausted their limit of 20,000 open files at the end, with one connection per thread and node, so **the joint check did not complete**.
+
+## 3,000 nodes, machines by load
+
+`full-size-rates.plan` on the same machines, with four threads per client and these options:
+
+```sh
+--sites 0:0,16:6,24:18,32:35   # and in --layout:
+--lab-sites 0,6,18,35 --hosts-per-lab 26,26,20,16,15,13,12,12,11,11,10,10,9,9,9,9,8,8,9,8,8,8,8,8,8,7,7,7,7,7,7,6,6,6,6,6,5,5,5,5,5,5,5,5,4,4,4,4,4,4,4,4,4,3,3,3,3,3,3,3
+```
+
+| Updates/s offered | Owners within 250 ms | Put p50 | Puts refused | Packets; node CPU µs | Median CPU % | Terms |
+|---|---|---|---|---|---|---|
+| 50,000 | 11 | 163 | 6.6% | 16; 2,368 | 64 | 3,359 |
+| 75,000 | 0 | 204 | 9.6% | 16; 2,126 | 82 | 7,367 |
+| 100,000 | 0 | 335 | 15% | 16; 1,785 | 94 | 5,398 |
+
+The joint check found no violation in 14.9 million operations. We expected this layout to rescue the busiest lab, and it did not. The run is also a poor test of that: five clients' splits missed their 80 s, and the
+first two load phases had latencies of up to 60 s, so the pool entered the measured phases with a backlog. On the idle pool afterwards, `jesper status` took 7.5 and 9.0 s and failed once.
+A new process took 481 to 627 ms for a put, and 308 to 401 ms for a get.
+
+## What sets the tail now
+
+1. **The busiest lab.** In the even layout its clients had 96% of the refusals at 50,000/s, and 56% in the outage. At 25,000/s its p99 was 4.8 s, while every other owner's was below 400 ms. Its 353 terms
+   in those 30 s show writers moving among machines that are all busy. It had not recovered 20 s after the overload, so the [simulator's recovery](overload-collapse.md) does not hold at this size.
+   Many failed reads say "the replica has no certificate" for one of a few sequence numbers, which suggests a stalled hot shard. Nobody has traced that.
+2. **Too many moves.** Terms rose sevenfold at 25,000/s, and seals threefold. After the overload, 3,636 seals in 15 s raised the cost to 5,525 µs per update. A move costs most on exactly the machines that cause it.
+   `970e773c`, which keeps a moved group longer, came after this build. Moves need a budget, and must stop when no machine has room.
+3. **Starved clients.** Hosts withheld a median of 15 to 20% of these larger clients' time, and up to 69%. Four clients with over 50% had 23% of the outage's refusals. A client cannot tell its own delay from
+   the pool's, so its window closes and it refuses its own calls. That is partly the benchmark's fault and partly the window's.
+4. **The tick uses up the slack.** A healthy owner's p99 is 190 to 230 ms, and many failing ones have 260 to 330 ms. The tick costs about 40 ms of that for 10% fewer packets ([ticks](ticks.md)). A shorter one below
+   65% CPU is untested.
+5. **Capacity.** At 100,000/s the median server is 90% busy, with 16 packets and 1,800 µs per update. The goal needs about 10 and 900. Reads now cause most packets. Client write batches, which saved 7% in the simulator,
+   are not merged.
