@@ -35,7 +35,8 @@ def test_new_incarnation_keeps_purged_value(is_control):
         )
         pool.save_value(ADDRESS, VALUE)
         pool.start_node(writer)
-        require_within(lambda: pool.get_metrics(writer).get("started_terms_total"), 60, "the writer's return")
+        # A group that was written after a failover returns only after 60 s.
+        require_within(lambda: pool.get_metrics(writer).get("started_terms_total"), 150, "the writer's return")
         # A deposed writer follows the shard for a few seconds.
         time.sleep(12)
         pool.stop_node(interim_writer, signal.SIGTERM)

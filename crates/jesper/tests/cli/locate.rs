@@ -3,13 +3,19 @@
 use jesper_admin::DevLayout;
 use serde_json::json;
 
-use crate::harness::wait_until;
-use crate::status::{ADDRESS, start_pool_with_value};
+use crate::harness::{TestPool, wait_until};
+use crate::status::{ADDRESS, save_first_value};
 
 #[test]
 fn locate_names_lagging_replicas_and_the_preferred_writer() {
     let pool =
-        start_pool_with_value(&DevLayout { node_counts: vec![2, 1, 1, 1, 1, 1], ..DevLayout::default() });
+        TestPool::start_with(&DevLayout { node_counts: vec![2, 1, 1, 1, 1, 1], ..DevLayout::default() });
+    // A node that starts before the preferred one would keep the shard for a minute after a write.
+    wait_until("the preferred node is the writer", || {
+        let location = pool.run(0, &["locate", ADDRESS, "--json"]).parse_json();
+        location["writer"] == location["preferred_writer"]
+    });
+    save_first_value(&pool);
     let locate = || pool.run(0, &["locate", "--lag", ADDRESS, "--json"]).parse_json();
     wait_until("the preferred node writes, and no replica lags", || {
         let location = locate();

@@ -11,9 +11,13 @@ pub const ADDRESS: &str = "lab-00:raw/key";
 
 pub fn start_pool_with_value(layout: &DevLayout) -> TestPool {
     let pool = TestPool::start_with(layout);
+    save_first_value(&pool);
+    pool
+}
+
+pub fn save_first_value(pool: &TestPool) {
     pool.run(0, &["namespace", "create", "raw", "--shared"]).assert_success();
     pool.run_with_stdin(0, &["put", "-", ADDRESS], &[1; 5000]).assert_success();
-    pool
 }
 
 pub fn get_status(pool: &TestPool) -> Value {
