@@ -6,6 +6,8 @@
 import signal
 import time
 
+import pytest
+
 from regressions.harness.disk_faults import inject_fault
 from regressions.harness.network_faults import heal_partitions, partition_nodes
 from regressions.harness.pool import Pool
@@ -13,6 +15,8 @@ from regressions.harness.pool import Pool
 from .support import ADDRESS, create_backups, restore_backups, start_campaign, start_with_second_writer
 
 
+# The restarted candidate does not campaign if it first learns that the other node keeps the group.
+@pytest.mark.max_attempts(15)
 def test_late_promise_completes_forgotten_term(is_control):
     with Pool("--labs=6", "--nodes-per-lab=2") as pool:
         candidate, writer, replicas = start_with_second_writer(pool)

@@ -6,6 +6,8 @@ They must save no write in the former writer's term, which that start would repl
 import signal
 import time
 
+import pytest
+
 from regressions.harness.disk_faults import hang_disk, inject_fault
 from regressions.harness.network_faults import heal_partitions, partition_nodes
 from regressions.harness.pool import Pool
@@ -21,6 +23,8 @@ from .support import (
 )
 
 
+# The restarted candidate does not campaign if it first learns that the other node keeps the group.
+@pytest.mark.max_attempts(15)
 def test_old_disks_forget_promise(is_control):
     with Pool("--labs=6", "--nodes-per-lab=2") as pool:
         candidate, former_writer, replicas = start_with_second_writer(pool)

@@ -4,6 +4,8 @@ The former writer has promised the new term, and holds none of its commits. It m
 `--control` keeps the two disks.
 """
 
+import pytest
+
 from regressions.harness.network_faults import heal_partitions, partition_nodes
 from regressions.harness.pool import Pool
 
@@ -17,6 +19,8 @@ from .support import (
 )
 
 
+# The restarted candidate does not campaign if it first learns that the other node keeps the group.
+@pytest.mark.max_attempts(15)
 def test_old_disks_trust_former_writer(is_control):
     with Pool("--labs=6", "--nodes-per-lab=2") as pool:
         writer, former_writer, replicas = start_with_second_writer(pool)
