@@ -1,4 +1,4 @@
-# Example Prometheus alert rules. They assume a scrape job named `jesper`. See docs/monitoring.md.
+# Example Prometheus alert rules. They assume a scrape job named `jesper`. See docs/operations/monitoring.md.
 groups:
   - name: jesper
     rules:

@@ -148,7 +148,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 ## Bugs
 
 [`bugs/`](bugs/) has about 500 short entries, one per bug, each named after its symptom. Most state who found the bug, its symptom, cause,
-fix and cost, and its tests. A later design may have replaced the fix. [Known issues](../docs/known-issues.md) lists the bugs that are open.
+fix and cost, and its tests. A later design may have replaced the fix. [Known issues](../docs/reference/known-issues.md) lists the bugs that are open.
 
 ```sh
 ls journal/bugs | grep snapshot                          # by symptom

@@ -17,7 +17,7 @@ delays an acknowledgement by 40 ms, so the last message of nearly every exchange
 | Datagrams only for votes, which are safe to lose | An estimated 1.5 of the 7 packets. Each caller would have to handle loss. Not built |
 | **Datagrams below the frames, with TCP for repairs** | Chosen. No caller changes, and it covers votes, pages, writes, commits, receipts and gossip |
 
-[The manual](../docs/transport.md) has the rules. Three of them keep the design small:
+[The manual](../docs/internals/transport.md) has the rules. Three of them keep the design small:
 
 - **A reply needs no acknowledgement.** It carries the acknowledgement for which its receiver's timer waits, so its loss expires that timer. The
   transport therefore needs no knowledge of requests: a receipt answers a commit in the same way.

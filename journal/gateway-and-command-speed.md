@@ -2,7 +2,7 @@
 
 The gateway was to reach 70% of the native client on large files. Gets were at 40% with curl and 20% with rclone, and rclone's
 puts at 55%. Unless marked quiet, figures are from a shared 32-core machine at a load average of 30 to 110, with a 256 MiB file
-and alternating runs. [docs/performance.md](../docs/performance.md) has the current ones.
+and alternating runs. [docs/performance.md](../docs/reference/performance.md) has the current ones.
 
 ## Limits
 

@@ -256,4 +256,4 @@ Values of 200 KB. Each passes a server's network interface 11 times, so at 55 to
 
 **Three machines stayed saturated, partly by repeated values.** A client sends a value again when a busy node refuses it or answers
 late: one node received 4.7 GB, and stored 0.9 GB. Each client had 160 puts in flight. That code had no
-[window per writer](../docs/architecture.md), which removes the repetitions in a [reproduction on one machine](overload.md#large-values).
+[window per writer](../docs/internals/architecture.md), which removes the repetitions in a [reproduction on one machine](overload.md#large-values).

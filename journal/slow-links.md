@@ -2,7 +2,7 @@
 
 On a link of 10 to 100 Mbit/s, large transfers failed or sent up to 4.3 times their size. A transfer keeps 16 chunks of 1 MiB in flight,
 and `sync` 64. At 10 Mbit/s those take 14 and 56 s, but each had a timeout of 10 s, and a download hedged after about 0.5 s.
-Every hedge then lengthened the queue that had caused it. [Performance](../docs/performance.md#slow-links) has the final figures.
+Every hedge then lengthened the queue that had caused it. [Performance](../docs/reference/performance.md#slow-links) has the final figures.
 
 ## Options
 

@@ -12,7 +12,7 @@ An earlier measurement at 80 ms gave 23 MB/s on 1 Gbit/s uplinks, and 79 to 91 w
 |---|---|
 | Relay whole commits | Not built. A small write still waits in the log behind the large commit, and now for a further hop: 8 s per chunk at 1 Mbit/s. Gaps, stalls and takeovers would all need to know about commits in transit |
 | Keep chunks in shards of their own | Not built. Inline values of up to 1 MiB share their keys' shards |
-| Distribute the value first, and commit references | Chosen ([design](../docs/large-values.md)). The log, receipts and recovery are unchanged, and a lost piece is an ordinary gap. It costs a large value 1.5 round trips, and a second hash |
+| Distribute the value first, and commit references | Chosen ([design](../docs/internals/large-values.md)). The log, receipts and recovery are unchanged, and a lost piece is an ordinary gap. It costs a large value 1.5 round trips, and a second hash |
 | A credit request per value | Not built: a round trip each, and grants that must expire. One poll per 100 ms carries credit and progress for all values |
 | Send a replica that confirms nothing a direct copy | Rejected: one liar would halve the owner's rate. It fetches from the other replicas |
 

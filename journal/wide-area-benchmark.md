@@ -17,7 +17,7 @@ Reproducing either needed a cluster or a patched build. A fix could therefore no
 | netem | No relay to maintain | It is not in every kernel |
 | **One network namespace and one core per machine, with a relay between their TUN devices** | Unchanged binaries, also of older commits. It runs the cluster's scripts and their joint check | It needs root and 32 idle cores |
 
-We chose the last: [benchmarks/wide_area.py](../docs/benchmarks.md#a-wide-area-pool-on-one-machine).
+We chose the last: [benchmarks/wide_area.py](../docs/internals/benchmarks.md#a-wide-area-pool-on-one-machine).
 
 It does not model the kernel's cost of receiving packets, which falls on the relay's cores, nor separate disks, memory or clocks. All pairs of sites have one round-trip time,
 without jitter. Effects that grow with the pool are small on 72 nodes: about 372 of the 378 pairs of machines are active before any fault, so it cannot show a growing number of peers.

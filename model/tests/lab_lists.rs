@@ -26,7 +26,7 @@ fn reserved_versions_undo_no_confirmed_change() {
     println!("{state_count} states");
 }
 
-/// A condition in `docs/guarantees.md`: nothing orders two files that are signed offline from one list.
+/// A condition in `docs/reference/guarantees.md`: nothing orders two files that are signed offline from one list.
 #[test]
 fn a_lying_lab_can_replace_an_offline_file_by_another_one() {
     use fencing::{Config, Kind};

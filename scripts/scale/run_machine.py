@@ -1,4 +1,4 @@
-"""Runs one machine's part of a plan. Start it once on every machine; docs/scale.md describes the plans.
+"""Runs one machine's part of a plan. Start it once on every machine; docs/reference/scale.md describes the plans.
 
 A server runs its nodes and kills and restarts them on schedule. A client runs `jesper-bench phases` and reads
 the tallies. Both record their resource use at the start of every phase.

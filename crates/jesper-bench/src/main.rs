@@ -1,4 +1,4 @@
-//! The load generator, history checker and peer comparisons. `docs/benchmarks.md` is its manual.
+//! The load generator, history checker and peer comparisons. `docs/internals/benchmarks.md` is its manual.
 
 mod burst;
 mod check;

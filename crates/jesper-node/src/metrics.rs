@@ -1,4 +1,4 @@
-//! A node's Prometheus metrics. `docs/monitoring.md` lists them.
+//! A node's Prometheus metrics. `docs/operations/monitoring.md` lists them.
 
 mod lab_histograms;
 

@@ -1,5 +1,5 @@
 //! A deterministic simulator. It runs the production event loop, state machines, store and client library on a
-//! simulated network, disk and clock, injects faults, and checks each promise. See `docs/testing.md`.
+//! simulated network, disk and clock, injects faults, and checks each promise. See `docs/internals/testing.md`.
 
 mod arbitrary;
 mod checkers;

@@ -1,6 +1,6 @@
 //! Durable state of one node: the [`Ledger`] of its shards, over a segment [`log`], over a [`Disk`].
 //!
-//! Nothing here starts a thread or reads a clock. `docs/storage.md` describes the design.
+//! Nothing here starts a thread or reads a clock. `docs/internals/storage.md` describes the design.
 
 mod config;
 mod disk;

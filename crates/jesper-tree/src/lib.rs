@@ -1,7 +1,7 @@
 //! The namespaced Merkle tree, its proofs and their verifier, and an append-only Merkle log.
 //!
 //! The tree is a binary Patricia trie over byte-string keys in byte order. A [`Forest`] holds any
-//! number of immutable versions that share structure. `docs/proofs.md` specifies the formats.
+//! number of immutable versions that share structure. `docs/reference/proofs.md` specifies the formats.
 //!
 //! ```
 //! use jesper_tree::{Forest, Leaf, Query, Root, verify_proof};

@@ -1,4 +1,4 @@
-"""A loopback pool that is formed with the commands of docs/operations.md."""
+"""A loopback pool that is formed with the commands of docs/operations/."""
 
 import json
 import shutil

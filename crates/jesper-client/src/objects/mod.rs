@@ -160,5 +160,5 @@ impl Client {
 }
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../../docs/library.md")]
+#[doc = include_str!("../../../../docs/guide/library.md")]
 struct LibraryManual;

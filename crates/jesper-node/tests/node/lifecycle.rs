@@ -72,7 +72,8 @@ async fn metrics_count_writes_and_match_the_alert_rules_and_the_manual() {
 
     // The test of `jesper status --serve` covers the other parts.
     let (rules, _) = include_str!("../../../../deploy/alerts.yml").split_once("name: jesper-pool").unwrap();
-    let (_, manual) = include_str!("../../../../docs/monitoring.md").split_once("## Shards and").unwrap();
+    let (_, manual) =
+        include_str!("../../../../docs/operations/monitoring.md").split_once("## Shards and").unwrap();
     let documents = [rules, manual].concat();
     let words = documents.split(|character: char| !character.is_ascii_lowercase() && character != '_');
     for name in words.filter(|word| word.starts_with("jesper_")) {

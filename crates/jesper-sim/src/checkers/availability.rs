@@ -128,7 +128,7 @@ impl Simulation {
         Ok(false)
     }
 
-    /// Applies the rule of `docs/storage.md` to the replica `index`, which reaches `replicas` and the nodes in `states`.
+    /// Applies the rule for unverified stores to the replica `index`, which reaches `replicas` and the nodes in `states`.
     fn lacks_members(
         &self,
         shard: &Shard,

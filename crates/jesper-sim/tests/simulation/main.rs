@@ -1,4 +1,4 @@
-//! Quick seeded runs. `docs/testing.md` describes the long ones.
+//! Quick seeded runs. `docs/internals/testing.md` describes the long ones.
 
 mod traffic;
 

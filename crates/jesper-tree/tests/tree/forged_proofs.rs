@@ -1,4 +1,4 @@
-//! Forged tree proofs, one test per mistake that other verifiers have shipped. `docs/proofs.md` lists
+//! Forged tree proofs, one test per mistake that other verifiers have shipped. `docs/reference/proofs.md` lists
 //! the families; those of the log are in `log.rs`.
 
 use jesper_tree::ProofError::*;

@@ -1,4 +1,4 @@
-//! Golden bytes of format 1. They are the test vectors of `docs/proofs.md`.
+//! Golden bytes of format 1. They are the test vectors of `docs/reference/proofs.md`.
 
 use jesper_tree::log::MerkleLog;
 use jesper_tree::{Leaf, Query, Root};

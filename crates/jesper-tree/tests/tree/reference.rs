@@ -1,4 +1,4 @@
-//! A second implementation of the hashes in `docs/proofs.md`, which shares no code with the crate.
+//! A second implementation of the hashes in `docs/reference/proofs.md`, which shares no code with the crate.
 //! It checks nothing, so it can also build invalid trees.
 
 use jesper_tree::{Hash, Leaf, Summary};

@@ -1,4 +1,4 @@
-//! A second implementation of the proof encoding in `docs/proofs.md`, which shares no code with the crate.
+//! A second implementation of the proof encoding in `docs/reference/proofs.md`, which shares no code with the crate.
 //! It checks nothing, so it can also build forged proofs.
 
 use jesper_tree::{Proof, Query, Summary};

@@ -1,4 +1,4 @@
-//! Golden bytes of format version 1, written from `docs/formats.md`. Changing one needs a new version.
+//! Golden bytes of format version 1, written from `docs/reference/formats.md`. Changing one needs a new version.
 
 use jesper_types::*;
 use sha2::{Digest, Sha256};

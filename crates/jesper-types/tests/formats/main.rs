@@ -1,4 +1,4 @@
-//! Pins the signed formats to `docs/formats.md` and checks that forgeries of them are rejected.
+//! Pins the signed formats to `docs/reference/formats.md` and checks that forgeries of them are rejected.
 
 mod certificates;
 mod charges;

@@ -83,7 +83,8 @@ fn every_alert_uses_exported_metrics_and_the_server_only_reads() {
     wait_until("a survey has succeeded", || server.fetch("/metrics").contains("jesper_survey_succeeded 1\n"));
     let node_metrics =
         send_request(&pool.nodes()[0].metrics_address.unwrap().to_string(), "GET /metrics HTTP/1.0");
-    let (manual, _) = include_str!("../../../../docs/monitoring.md").split_once("## Shards and").unwrap();
+    let (manual, _) =
+        include_str!("../../../../docs/operations/monitoring.md").split_once("## Shards and").unwrap();
     let documents = [include_str!("../../../../deploy/alerts.yml"), manual].concat();
     let words = documents.split(|character: char| !character.is_alphanumeric() && character != '_');
     let names = Vec::from_iter(words.filter(|word| word.starts_with("jesper_")));

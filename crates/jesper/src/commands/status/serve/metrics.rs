@@ -1,4 +1,4 @@
-//! The Prometheus metrics of a survey. `docs/monitoring.md` lists them.
+//! The Prometheus metrics of a survey. `docs/operations/monitoring.md` lists them.
 
 use std::sync::atomic::AtomicU64;
 
