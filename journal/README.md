@@ -127,6 +127,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [ticks](ticks.md) | A node commits all its shards at one tick, and a busy one has one tick in flight |
 | [one-machine](one-machine.md) | Why replica groups were first slower on one machine, and the fixes |
 | [one-machine-0.1.0](one-machine-0.1.0.md) | The figures of release 0.1.0: 44,000 updates a second, short of the peak of 50,000 |
+| [figures-of-earlier-releases](figures-of-earlier-releases.md) | Release 0.2.0 against 0.1.0, and 0.1.0 against the first working version, on one machine |
 | [time-at-full-size](time-at-full-size.md) | Where 3,000 nodes spend their time, and what requests wait for |
 | [main-job-on-clusters](main-job-on-clusters.md) | What ticks, datagrams and moving writers gain on 60 and 460 servers, and what still sets the tail |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | What the safety rules of release 0.5.0 cost: at 15,000 updates a second, no node CPU time and 7% more memory. Inconclusive at 30,000 |
