@@ -117,7 +117,7 @@ impl Core {
             && !self.context.shard_registry.is_sealed(&id)
             && let Some(shard) = self.context.shard_registry.get_shard(&id)
         {
-            return LocalShard::send_witness(&mut self.context, from, &shard);
+            return crate::shard::send_witness(&mut self.context, from, &shard);
         }
         if matches!(message, ShardMessage::Learn)
             && let Some(shard) = self.context.shard_registry.get_shard(&id)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use jesper_types::*;
 
-use super::{LocalShard, placement::is_permanently_removed};
+use super::{LocalShard, log::ShardLog};
 use crate::{context::Context, message::TransferTarget};
 
 impl LocalShard {
@@ -40,39 +40,26 @@ impl LocalShard {
         }
         // The seal certifies every earlier head of its term, so a log that lacks the seal still keeps those.
         let last = self.get_state(context).last_head().filter(|last| last.precedes_in_term(head));
-        let last = last.or_else(|| self.find_possibly_saved_head(context, succession));
+        let last = last.or_else(|| find_possibly_saved_head(self.get_log(context), succession));
         if let Some(head) = Some(head).filter(|head| self.has_head(context, head)).or(last).cloned() {
             context.ledger.settle(&self.shard.id, Arc::new(CertifiedHead { head, receipts: Vec::new() }));
         }
     }
 
-    /// Returns the last tail head of an earlier term that the seal may extend. Only another node's log can show whether
-    /// it does, and this tail may be the last copy of saved writes.
-    fn find_possibly_saved_head<'a>(
-        &self,
-        context: &'a Context,
-        succession: &Succession,
-    ) -> Option<&'a Signed<Head>> {
-        let may_be_saved = |head: &&Signed<Head>| {
-            precedes_across_terms(head, succession.certificate.head())
-                && !head.is_sealed()
-                && !succession.seal.may_abandon(head.counter)
-        };
-        self.list_tail_heads(context).take_while(may_be_saved).last().filter(|_| !self.is_owner(context))
-    }
-
     /// Returns whether this copy holds an ancestor's head without a certificate, which `later_term` or the other
     /// branch of a fork may have abandoned.
     pub(super) fn may_hold_abandoned_ancestor(&self, context: &Context, later_term: Term) -> bool {
-        self.find_uncertified_ancestor_term(context)
-            .is_some_and(|term| term < later_term || self.find_fork(term).is_some())
+        find_uncertified_ancestor_term(self.get_log(context))
+            .is_some_and(|term| term < later_term || self.forks.find_fork(term).is_some())
     }
 
     /// Stores, for each successor that the settled log does not reach, the proof of the state that it inherits.
     pub fn pass_on_ancestor_state(&self, context: &mut Context, succession: &Succession) {
         let is_before_seal =
             |target: &TransferTarget| target.certified.head != *succession.certificate.head();
-        let Some(mut target) = self.get_transfer_target(context).filter(is_before_seal) else { return };
+        let Some(mut target) = get_transfer_target(self.get_log(context)).filter(is_before_seal) else {
+            return;
+        };
         if let [_, right] = succession.seal.successors.as_slice() {
             target.split_proofs.push(context.ledger.prove_split(&self.shard.id, &right.range.start));
         }
@@ -80,85 +67,85 @@ impl LocalShard {
             store_ancestor_state(context, &successor.compute_id(), &target);
         }
     }
+}
 
-    /// Returns the settled head with the proof of this shard's tree root at that head.
-    pub(super) fn get_transfer_target(&self, context: &Context) -> Option<TransferTarget> {
-        let certified = self.get_state(context).settled()?.clone();
-        if self.has_base(context) {
-            return Some(TransferTarget { certified, split_proofs: Vec::new() });
-        }
-        let bytes = context.ledger.get_metadata(&get_metadata_key(&self.shard.id, &certified.head))?;
-        // Format 1 could store a target that its source had padded past the decoder's limit.
-        decode(bytes).ok()
-    }
+/// Returns whether the owner signed `head` in an ancestor of this shard, before the base.
+pub(super) fn is_ancestor_head(log: ShardLog, head: &Signed<Head>) -> bool {
+    log.is_below_base(Some(head.counter))
+        && log.shard_registry.list_lineage_ids(log.shard.id).skip(1).any(|id| id == head.shard)
+        && head.verify_signer(log.descriptor(), log.membership, log.verifier).is_ok()
+}
 
-    /// Verifies that `target` is a head of this shard or an ancestor, and returns this shard's tree root. An ancestor's
-    /// head needs no certificate if it is in the term of that ancestor's seal, or if the base may be lost.
-    pub(super) fn verify_transfer_target(
-        &self,
-        context: &Context,
-        TransferTarget { certified, split_proofs }: &TransferTarget,
-    ) -> Result<Hash, VerifyError> {
-        let (mut shard, mut splits, mut precedes_seal) = (self.shard.clone(), Vec::new(), false);
-        while shard.id != certified.head.shard && shard.base() != Some(&certified.head) {
-            let creation = shard.creation.as_ref().ok_or(VerifyError::WrongShard)?;
-            if creation.seal.may_abandon(certified.head.counter) {
-                return Err(VerifyError::InvalidSeal("a forced seal has abandoned the head"));
-            }
-            if let [_, right] = creation.seal.successors.as_slice() {
-                splits.push((right.range.start.clone(), usize::from(shard.descriptor == *right)));
-            }
-            let seal_head = creation.certificate.head();
-            precedes_seal = certified.head.precedes_in_term(seal_head)
-                || precedes_across_terms(&certified.head, seal_head)
-                    && self.are_base_holders_removed(context);
-            shard = context.shard_registry.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
-        }
-        if precedes_seal {
-            certified.head.verify_signer(self.descriptor(), &context.membership, &context.verifier)?;
-        } else {
-            shard.verify_head(certified, &context.membership, &context.verifier)?;
-        }
-        let mut tree_root = shard.get_tree_root(&certified.head);
-        if split_proofs.len() != splits.len() {
-            return Err(VerifyError::RootMismatch("split proof"));
-        }
-        for ((key, half_index), proof) in splits.iter().rev().zip(split_proofs) {
-            let halves = proof.verify_halves(&tree_root, key);
-            tree_root = halves.map_err(|_| VerifyError::RootMismatch("split proof"))?[*half_index];
-        }
-        Ok(tree_root)
+fn find_uncertified_ancestor_term(log: ShardLog) -> Option<Term> {
+    if log.has_base() || log.is_sealed() {
+        return None;
     }
+    let certified = get_transfer_target(log)?.certified;
+    (certified.receipts.len() < QUORUM_SIZE).then_some(certified.head.counter.term)
+}
 
-    fn find_uncertified_ancestor_term(&self, context: &Context) -> Option<Term> {
-        if self.has_base(context) || self.is_sealed(context) {
-            return None;
+/// Verifies that `target` is a head of this shard or an ancestor, and returns this shard's tree root. An ancestor's
+/// head needs no certificate if it is in the term of that ancestor's seal, or if the base may be lost.
+pub(super) fn verify_transfer_target(
+    log: ShardLog,
+    TransferTarget { certified, split_proofs }: &TransferTarget,
+) -> Result<Hash, VerifyError> {
+    let (mut shard, mut splits, mut precedes_seal) = (log.shard.clone(), Vec::new(), false);
+    while shard.id != certified.head.shard && shard.base() != Some(&certified.head) {
+        let creation = shard.creation.as_ref().ok_or(VerifyError::WrongShard)?;
+        if creation.seal.may_abandon(certified.head.counter) {
+            return Err(VerifyError::InvalidSeal("a forced seal has abandoned the head"));
         }
-        let certified = self.get_transfer_target(context)?.certified;
-        (certified.receipts.len() < QUORUM_SIZE).then_some(certified.head.counter.term)
+        if let [_, right] = creation.seal.successors.as_slice() {
+            splits.push((right.range.start.clone(), usize::from(shard.descriptor == *right)));
+        }
+        let seal_head = creation.certificate.head();
+        precedes_seal = certified.head.precedes_in_term(seal_head)
+            || precedes_across_terms(&certified.head, seal_head) && log.are_base_holders_removed();
+        shard = log.shard_registry.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
     }
+    if precedes_seal {
+        certified.head.verify_signer(log.descriptor(), log.membership, log.verifier)?;
+    } else {
+        shard.verify_head(certified, log.membership, log.verifier)?;
+    }
+    let mut tree_root = shard.get_tree_root(&certified.head);
+    if split_proofs.len() != splits.len() {
+        return Err(VerifyError::RootMismatch("split proof"));
+    }
+    for ((key, half_index), proof) in splits.iter().rev().zip(split_proofs) {
+        let halves = proof.verify_halves(&tree_root, key);
+        tree_root = halves.map_err(|_| VerifyError::RootMismatch("split proof"))?[*half_index];
+    }
+    Ok(tree_root)
+}
 
-    /// Returns whether the owner signed `head` in an ancestor of this shard, before the base.
-    pub(super) fn is_ancestor_head(&self, context: &Context, head: &Signed<Head>) -> bool {
-        self.is_below_base(Some(head.counter))
-            && context.shard_registry.list_lineage_ids(self.shard.id).skip(1).any(|id| id == head.shard)
-            && head.verify_signer(self.descriptor(), &context.membership, &context.verifier).is_ok()
+/// Returns the settled head with the proof of this shard's tree root at that head.
+pub(super) fn get_transfer_target(log: ShardLog) -> Option<TransferTarget> {
+    let certified = log.get_state().settled()?.clone();
+    if log.has_base() {
+        return Some(TransferTarget { certified, split_proofs: Vec::new() });
     }
+    let bytes = log.ledger.get_metadata(&get_metadata_key(&log.shard.id, &certified.head))?;
+    // Format 1 could store a target that its source had padded past the decoder's limit.
+    decode(bytes).ok()
+}
 
-    pub(super) fn is_below_base(&self, counter: Option<Counter>) -> bool {
-        counter < self.shard.base().map(|base| base.counter)
-    }
-
-    /// Returns whether every replica whose receipt certifies the base is permanently removed.
-    pub(super) fn are_base_holders_removed(&self, context: &Context) -> bool {
-        let holders = self.base_holders.as_ref();
-        holders.is_some_and(|holders| holders.iter().all(|holder| is_permanently_removed(context, holder)))
-    }
+/// Returns the last tail head of an earlier term that the seal may extend. Only another node's log can show whether
+/// it does, and this tail may be the last copy of saved writes.
+fn find_possibly_saved_head<'a>(log: ShardLog<'a>, succession: &Succession) -> Option<&'a Signed<Head>> {
+    let may_be_saved = |head: &&Signed<Head>| {
+        precedes_across_terms(head, succession.certificate.head())
+            && !head.is_sealed()
+            && !succession.seal.may_abandon(head.counter)
+    };
+    log.list_tail_heads().take_while(may_be_saved).last().filter(|_| !log.is_owner())
 }
 
 /// Returns the replicas whose receipts certify the base of `shard`, if it has one.
 pub(super) fn list_base_holders(context: &Context, shard: &Shard) -> Option<Vec<Member>> {
-    let (creation, predecessors) = shard.creation.as_ref().zip(find_predecessors(context, shard))?;
+    let (creation, predecessors) =
+        shard.creation.as_ref().zip(find_predecessors(&context.shard_registry, shard))?;
     let receipts = creation.certificate.certified.receipts.iter();
     Some(
         receipts.filter_map(|receipt| predecessors.get(usize::from(receipt.member_index)).copied()).collect(),
@@ -170,12 +157,12 @@ fn precedes_across_terms(head: &Head, later: &Head) -> bool {
 }
 
 /// Returns the replicas of the parent of `shard`.
-pub(super) fn find_predecessors(context: &Context, shard: &Shard) -> Option<[Member; REPLICA_COUNT]> {
-    Some(context.shard_registry.get_shard(&shard.descriptor.origin?.parent)?.descriptor.replicas)
+pub(super) fn find_predecessors(registry: &ShardRegistry, shard: &Shard) -> Option<[Member; REPLICA_COUNT]> {
+    Some(registry.get_shard(&shard.descriptor.origin?.parent)?.descriptor.replicas)
 }
 
 pub(super) fn is_predecessor(context: &Context, shard: &Shard, node: &NodeId) -> bool {
-    find_predecessors(context, shard).iter().flatten().any(|member| member.node == *node)
+    find_predecessors(&context.shard_registry, shard).iter().flatten().any(|member| member.node == *node)
 }
 
 /// Call it before the ledger adopts the state: a crash in between then leaves only an unused entry.

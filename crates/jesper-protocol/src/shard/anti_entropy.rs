@@ -1,13 +1,13 @@
 //! Members exchange reports until they agree. That exposes forks and gaps, ends recovery after a
 //! restart, and certifies the last head when the writer is permanently removed. A converged shard sends nothing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use jesper_types::*;
 
 use super::{
-    LocalShard, ancestor_state::is_predecessor, placement::is_permanently_removed,
-    surplus_index::list_index_holders,
+    LocalShard, ancestor_state::is_predecessor, forced_seal::may_need_forced_seal,
+    placement::is_permanently_removed, surplus_index::list_index_holders,
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -23,12 +23,8 @@ const HEALTHY_PERIOD_COUNT: u64 = 3;
 pub(super) const LEARNER_LEASE: u64 = 10 * SECOND;
 
 pub(super) struct AntiEntropy {
-    /// The latest report of each member, and on the writer of each learner.
-    pub reports: BTreeMap<NodeId, (Arc<Report>, Timestamp)>,
     pub sent_at: Timestamp,
     probed_all_at: Timestamp,
-    pub offered_at: Timestamp,
-    pub donor_search_started_at: Option<Timestamp>,
     sent_counter: Option<Counter>,
     /// The certified counter in the previous period.
     certified_counter: Option<Counter>,
@@ -41,32 +37,14 @@ pub(super) struct AntiEntropy {
 impl AntiEntropy {
     pub fn new(now: Timestamp) -> Self {
         Self {
-            reports: BTreeMap::new(),
             sent_at: 0,
             probed_all_at: 0,
-            offered_at: 0,
-            donor_search_started_at: None,
             sent_counter: None,
             certified_counter: None,
             period_count: 0,
             learn_requested_at: now,
             has_learn_request: false,
         }
-    }
-}
-
-impl Report {
-    /// Returns whether this is the default report, with which a node answers for a shard that it does not hold.
-    pub(super) fn is_without_copy(&self) -> bool {
-        self.sent_at == 0
-    }
-
-    pub(super) fn get_last_counter(&self) -> Option<Counter> {
-        self.last_head.as_ref().map(|head| head.counter)
-    }
-
-    pub(super) fn get_certified_counter(&self) -> Option<Counter> {
-        self.certified.as_ref().map(|certified| certified.head.counter)
     }
 }
 
@@ -139,10 +117,11 @@ impl LocalShard {
                 .flatten()
                 .for_each(|node| context.probe_node(node));
         }
-        self.anti_entropy.reports.insert(from, (report.clone(), context.now));
+        self.reports.insert(from, report.clone(), context.now);
         let acceptable = report.get_last_counter().filter(|&counter| {
-            counter.term >= self.promise_state.term() && !self.is_stopped_term(context, counter.term)
-                || self.is_below_base(Some(counter))
+            counter.term >= self.promise_state.term()
+                && !self.forks.is_stopped_term(self.get_log(context), &self.promise_state, counter.term)
+                || self.get_log(context).is_below_base(Some(counter))
         });
         let certified_counter = report
             .certified
@@ -196,7 +175,7 @@ impl LocalShard {
         }
         let last_head = self.get_state(context).last_head();
         let agrees = |node: &NodeId| {
-            self.anti_entropy.reports.get(node).is_some_and(|(report, _)| {
+            self.reports.get_entry(node).is_some_and(|(report, _)| {
                 report.last_head.as_ref() == last_head && report.get_certified_counter() == last_counter
             })
         };
@@ -237,23 +216,9 @@ impl LocalShard {
         }
     }
 
-    /// Returns the latest report of `member` under its own incarnation.
-    pub(super) fn get_report(&self, member: &Member) -> Option<&Report> {
-        self.anti_entropy
-            .reports
-            .get(&member.node)
-            .map(|(report, _)| &**report)
-            .filter(|report| report.incarnation == member.incarnation)
-    }
-
-    pub(super) fn get_report_since(&self, member: &Member, time: Timestamp) -> Option<&Report> {
-        self.get_report(member).filter(|_| self.anti_entropy.reports[&member.node].1 >= time)
-    }
-
     /// Returns the highest counter among the valid certificates in the members' reports.
     pub fn find_reported_certified_counter(&self, context: &Context) -> Counter {
-        let certificates =
-            self.anti_entropy.reports.values().filter_map(|(report, _)| report.certified.as_ref());
+        let certificates = self.reports.iter().filter_map(|(_, report)| report.certified.as_ref());
         certificates
             .filter(|certified| {
                 self.shard.verify_head(certified, &context.membership, &context.verifier).is_ok()
@@ -265,17 +230,8 @@ impl LocalShard {
 
     /// Lists the promises that members report. A lying lab can also have a learner and a replaced replica.
     pub(super) fn list_promised_terms(&self) -> impl Iterator<Item = (NodeId, Term)> {
-        let reports = self.anti_entropy.reports.iter().filter(|(node, _)| self.is_member_node(node));
-        reports.map(|(node, (report, _))| (*node, report.promised_term))
-    }
-
-    pub(super) fn list_nodes_ahead_of(&self, counter: Option<Counter>) -> Vec<NodeId> {
-        self.anti_entropy
-            .reports
-            .iter()
-            .filter(|(_, (report, _))| report.get_last_counter() > counter)
-            .map(|(node, _)| *node)
-            .collect()
+        let reports = self.reports.iter().filter(|(node, _)| self.is_member_node(node));
+        reports.map(|(node, report)| (*node, report.promised_term))
     }
 
     /// Returns whether this node of the owner must find out if another one has resumed after a fork.
@@ -285,7 +241,7 @@ impl LocalShard {
 
     fn has_reported_base(&self, replica: &Member) -> bool {
         let base_counter = self.shard.base().map(|base| base.counter);
-        self.get_report(replica).is_some_and(|report| report.get_certified_counter() >= base_counter)
+        self.reports.get(replica).is_some_and(|report| report.get_certified_counter() >= base_counter)
     }
 
     /// Returns whether this node keeps its copy up to date.
@@ -378,7 +334,7 @@ impl LocalShard {
         let settled_hash = context.ledger.get_head_hash(&self.shard.id, counter.sequence);
         if counter.sequence < self.get_settled_length(context)
             && settled_hash.is_some_and(|hash| hash != certified.head.compute_hash())
-            && self.find_fork(counter.term).is_none()
+            && self.forks.find_fork(counter.term).is_none()
         {
             context.record_divergence(self.shard.id, None);
         }
@@ -390,8 +346,8 @@ impl LocalShard {
     pub fn detect_lost_receipted_head(&mut self, context: &Context, certified: &CertifiedHead) {
         let counter = certified.head.counter;
         // A candidate drops its own commits to force a seal or to resume after a fork.
-        let may_have_dropped =
-            self.awaits_resumption(context) || (self.is_owner(context) && self.may_need_forced_seal(context));
+        let may_have_dropped = self.awaits_resumption(context)
+            || (self.is_owner(context) && may_need_forced_seal(self.get_log(context), &self.reports));
         if Some(counter) > self.get_last_counter(context)
             && self.has_own_receipt(context, certified)
             && !may_have_dropped

@@ -6,7 +6,13 @@ use std::collections::BTreeSet;
 use jesper_types::*;
 
 use super::{
-    LocalShard, ancestor_state::find_predecessors, election::Election, placement::is_permanently_removed,
+    LocalShard,
+    ancestor_state::{find_predecessors, is_ancestor_head},
+    election::Election,
+    forced_seal::{list_remaining_promises, may_have_lost_base, may_have_lost_values},
+    log::ShardLog,
+    placement::{is_permanently_removed, list_exclusions, place_members},
+    report_table::ReportTable,
     validation::REPLICA_MAJORITY,
 };
 use crate::{SECOND, context::Context, message::Report};
@@ -15,19 +21,35 @@ use crate::{SECOND, context::Context, message::Report};
 const DONOR_TIMEOUT: u64 = 3 * SECOND;
 const OFFER_INTERVAL: u64 = SECOND;
 
-impl LocalShard {
+#[derive(Default)]
+pub(super) struct DonorSearch {
+    offered_at: Timestamp,
+    started_at: Option<Timestamp>,
+}
+
+/// What this node knows of a shard's donors.
+pub(super) struct Donors<'a> {
+    context: &'a Context,
+    log: ShardLog<'a>,
+    reports: &'a ReportTable,
+    /// The start of the search.
+    started_at: Option<Timestamp>,
+}
+
+impl Donors<'_> {
     /// Returns the other nodes that may hold a copy, if the remaining replicas may lack a saved write.
-    pub(super) fn list_recovery_sources(&self, context: &Context) -> BTreeSet<NodeId> {
-        if !self.may_have_lost_values(context) {
+    pub fn list_recovery_sources(&self) -> BTreeSet<NodeId> {
+        let Self { context, log, reports, .. } = *self;
+        if !may_have_lost_values(log, reports) {
             return BTreeSet::new();
         }
-        let (membership, descriptor) = (&context.membership, self.descriptor());
-        let is_excluded = |node: &NodeId| self.list_exclusions().iter().any(|(other, _)| other == node);
+        let (membership, descriptor) = (&context.membership, log.descriptor());
+        let is_excluded = |node: &NodeId| list_exclusions(log.shard).iter().any(|(other, _)| other == node);
         // Learners were placed around the nodes that had failed at that time.
         let may_have_failed = |node: &NodeId| {
             is_excluded(node)
                 || context.is_down(node)
-                || descriptor.has_replica_node(node) && !self.is_remaining_node(context, node)
+                || descriptor.has_replica_node(node) && !log.is_remaining_node(node)
         };
         let learners = [&is_excluded as &dyn Fn(&NodeId) -> bool, &may_have_failed]
             .into_iter()
@@ -38,64 +60,90 @@ impl LocalShard {
         let draining = membership
             .list_nodes()
             .filter(|node| !membership.is_active(node) && node.lab != descriptor.owner);
-        let nodes = self.list_former_holders(context).into_iter().chain(learners).chain(draining);
-        nodes.filter(|node| self.can_be_donor(context, node)).collect()
+        let nodes = list_former_holders(log).into_iter().chain(learners).chain(draining);
+        nodes.filter(|node| can_be_donor(log, node)).collect()
     }
 
     /// Returns whether a donor or a remaining replica may hold a later state than this candidate would adopt.
-    pub(super) fn awaits_latest_copy(&self, context: &Context, election: &Election) -> bool {
-        let adopted = match self.list_remaining_promises(context, election) {
-            None => return self.may_have_lost_base(context),
-            Some(promises) if promises.is_empty() => self.get_last_counter(context),
+    /// With `is_forced`, the operator has accepted the loss of the copies that are down.
+    pub fn awaits_latest_copy(&self, election: &Election, is_forced: bool) -> bool {
+        let Self { context, log, reports, .. } = *self;
+        let adopted = match list_remaining_promises(log, election) {
+            None => return may_have_lost_base(log, reports),
+            Some(promises) if promises.is_empty() => log.get_last_counter(),
             Some(promises) => promises.iter().filter_map(|promise| promise.get_last_counter()).max(),
         };
         let is_later = |report: &Report| {
-            self.find_settled_head(report).is_some_and(|head| {
+            report.find_settled_head(log.shard.id).is_some_and(|head| {
                 Some(head.counter) > adopted
                     && match &report.certified {
                         Some(certified) => {
-                            self.shard.verify_head(certified, &context.membership, &context.verifier).is_ok()
+                            log.shard.verify_head(certified, &context.membership, &context.verifier).is_ok()
                         }
-                        None => self.is_ancestor_head(context, head),
+                        None => is_ancestor_head(log, head),
                     }
             })
         };
-        let is_forced = self.resume_requests.find_forced().is_some();
-        let mut donors = self.list_recovery_sources(context);
+        let mut donors = self.list_recovery_sources();
         let mut offering = BTreeSet::new();
-        if self.may_have_lost_values(context) {
-            let others = context.membership.list_nodes().filter(|node| node.lab != self.descriptor().owner);
-            offering.extend(others.filter(|node| !donors.contains(node) && self.can_be_donor(context, node)));
+        if may_have_lost_values(log, reports) {
+            let others = context.membership.list_nodes().filter(|node| node.lab != log.descriptor().owner);
+            offering.extend(others.filter(|node| !donors.contains(node) && can_be_donor(log, node)));
         }
         // Competing candidates restart their campaigns, so this wait starts with the first one.
-        let started_at = self.anti_entropy.donor_search_started_at;
-        if !offering.is_empty() && started_at.is_none_or(|time| !context.has_elapsed(time, DONOR_TIMEOUT)) {
+        if !offering.is_empty()
+            && self.started_at.is_none_or(|time| !context.has_elapsed(time, DONOR_TIMEOUT))
+        {
             return true;
         }
         // Only the operator can give up a copy that may return.
         donors.retain(|donor| !(is_forced && context.is_down(donor)));
         offering.retain(|node| !(is_forced && context.is_down(node)));
-        let mut offers = offering.iter().filter_map(|node| self.anti_entropy.reports.get(node));
+        let mut offers = offering.iter().filter_map(|node| reports.get_entry(node));
         if offers.any(|(report, _)| is_later(report)) {
             return true;
         }
         donors.iter().any(|donor| {
-            let report = self.anti_entropy.reports.get(donor);
-            let is_silent = report.is_none_or(|(_, received_at)| *received_at < election.started_at());
+            let report = reports.get_entry(donor);
+            let is_silent = report.is_none_or(|(_, received_at)| received_at < election.started_at());
             let may_answer =
                 !context.is_down(donor) && !context.has_elapsed(election.started_at(), DONOR_TIMEOUT);
             report.is_some_and(|(report, _)| is_later(report))
-                || is_silent && (may_answer || self.is_required_donor(context, donor))
+                || is_silent && (may_answer || self.is_required_donor(donor))
         })
     }
 
     /// Returns whether the donors have had time to offer their copies, and each required one has reported.
-    pub(super) fn has_donor_reports(&self, context: &Context) -> bool {
-        let is_missing = |donor: &NodeId| {
-            !self.anti_entropy.reports.contains_key(donor) && self.is_required_donor(context, donor)
-        };
-        self.anti_entropy.donor_search_started_at.is_some_and(|time| context.has_elapsed(time, DONOR_TIMEOUT))
-            && !self.list_recovery_sources(context).iter().any(is_missing)
+    pub fn has_donor_reports(&self) -> bool {
+        let Self { context, reports, .. } = *self;
+        let is_missing = |donor: &NodeId| reports.get_entry(donor).is_none() && self.is_required_donor(donor);
+        self.started_at.is_some_and(|time| context.has_elapsed(time, DONOR_TIMEOUT))
+            && !self.list_recovery_sources().iter().any(is_missing)
+    }
+
+    /// Returns whether a forced seal needs the report of `donor` even while that is down.
+    fn is_required_donor(&self, donor: &NodeId) -> bool {
+        let Self { context, log, reports, .. } = *self;
+        let has_replica = log.list_remaining_replicas().next().is_some();
+        if has_replica && !may_have_lost_base(log, reports) {
+            return log.descriptor().has_replica_node(donor);
+        }
+        list_former_holders(log).contains(donor)
+            || !has_replica
+                && place_members(&context.membership, log.descriptor(), list_exclusions(log.shard), &[])
+                    .iter()
+                    .any(|member| member.node == *donor)
+    }
+}
+
+impl LocalShard {
+    pub(super) fn get_donors<'a>(&'a self, context: &'a Context) -> Donors<'a> {
+        Donors {
+            context,
+            log: self.get_log(context),
+            reports: &self.reports,
+            started_at: self.donor_search.started_at,
+        }
     }
 
     /// Reports this copy to the nodes that may need it. Placement changes, so they cannot derive every former learner.
@@ -103,12 +151,14 @@ impl LocalShard {
         if self.is_owner(context)
             || self.get_replica_index(context).is_some()
             || self.get_state(context).settled().is_none()
-            || !context.poll_interval(&mut self.anti_entropy.offered_at, OFFER_INTERVAL)
+            || !context.poll_interval(&mut self.donor_search.offered_at, OFFER_INTERVAL)
             || !self.may_have_lost_values(context)
         {
             return;
         }
-        let members = self.place_members(context, self.list_exclusions(), &[]).into_iter();
+        let members =
+            place_members(&context.membership, self.descriptor(), list_exclusions(&self.shard), &[])
+                .into_iter();
         let nodes = members.chain(self.list_remaining_replicas(context)).map(|member| member.node);
         for node in BTreeSet::from_iter(nodes.chain(context.membership.list_writers(self.descriptor()))) {
             if node != context.me.node {
@@ -119,13 +169,14 @@ impl LocalShard {
 
     /// Requests the reports that show which donors hold a later state.
     pub(super) fn probe_donors(&mut self, context: &mut Context) {
-        let mut nodes = self.list_recovery_sources(context);
+        let mut nodes = self.get_donors(context).list_recovery_sources();
         if self.may_have_lost_values(context) {
-            self.anti_entropy.donor_search_started_at.get_or_insert(context.now);
+            self.donor_search.started_at.get_or_insert(context.now);
             // A node that has lost its copy sends no further offer, so only a probe replaces its last one.
             if self.is_owner(context) {
-                let others = self.anti_entropy.reports.keys().filter(|node| node.lab != context.me.node.lab);
-                nodes.extend(others.filter(|node| self.can_be_donor(context, node)));
+                let others =
+                    self.reports.iter().map(|(node, _)| node).filter(|node| node.lab != context.me.node.lab);
+                nodes.extend(others.filter(|node| can_be_donor(self.get_log(context), node)));
             }
         }
         for node in nodes {
@@ -133,36 +184,16 @@ impl LocalShard {
             self.send_probe(context, node);
         }
     }
+}
 
-    /// Returns whether a forced seal needs the report of `donor` even while that is down.
-    fn is_required_donor(&self, context: &Context, donor: &NodeId) -> bool {
-        let has_replica = self.list_remaining_replicas(context).next().is_some();
-        if has_replica && !self.may_have_lost_base(context) {
-            return self.descriptor().has_replica_node(donor);
-        }
-        self.list_former_holders(context).contains(donor)
-            || !has_replica
-                && self
-                    .place_members(context, self.list_exclusions(), &[])
-                    .iter()
-                    .any(|member| member.node == *donor)
-    }
+fn can_be_donor(log: ShardLog, node: &NodeId) -> bool {
+    *node != log.me.node && !log.membership.is_retired(node) && !log.is_remaining_node(node)
+}
 
-    /// Returns the nodes of the replicas of this shard and of its parent.
-    fn list_former_holders(&self, context: &Context) -> Vec<NodeId> {
-        let predecessors = find_predecessors(context, &self.shard).into_iter().flatten();
-        predecessors.chain(self.descriptor().replicas).map(|member| member.node).collect()
-    }
-
-    fn can_be_donor(&self, context: &Context, node: &NodeId) -> bool {
-        *node != context.me.node
-            && !context.membership.is_retired(node)
-            && !self.is_remaining_node(context, node)
-    }
-
-    pub(super) fn is_remaining_node(&self, context: &Context, node: &NodeId) -> bool {
-        self.list_remaining_replicas(context).any(|member| member.node == *node)
-    }
+/// Returns the nodes of the replicas of this shard and of its parent.
+fn list_former_holders(log: ShardLog) -> Vec<NodeId> {
+    let predecessors = find_predecessors(log.shard_registry, log.shard).into_iter().flatten();
+    predecessors.chain(log.descriptor().replicas).map(|member| member.node).collect()
 }
 
 /// Returns whether so many replicas are permanently removed that a saved write can be on none of the others.

@@ -1,12 +1,15 @@
 //! The source's side of catching up. State transfers share the node's repair bandwidth budget, and one flush
 //! exports about one page, so that commits and reads never wait for more.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_store::{Export, MAX_ITEMS_PER_PAGE, ReadAccount, ReadTicket};
 use jesper_types::*;
 
-use super::{LocalShard, validation::opens_term};
+use super::{
+    LocalShard, ancestor_state::get_transfer_target, log::ShardLog, lost_values::find_lost_value_end,
+    validation::opens_term,
+};
 use crate::{
     SECOND,
     context::Context,
@@ -182,15 +185,17 @@ impl LocalShard {
                 .byte_count_limit
                 .is_none_or(|limit| context.ledger.get_settled_summary(&self.shard.id).byte_count < limit);
         let settled_length = self.get_settled_length(context);
-        let reply = match self.get_transfer_target(context) {
+        let reply = match get_transfer_target(self.get_log(context)) {
             _ if !self.has_usable_log(context) => FetchReply::Refused,
-            _ if start >= settled_length => self.build_tail_reply(context, start),
+            _ if start >= settled_length => {
+                build_tail_reply(self.get_log(context), start, self.get_certified(context))
+            }
             Some(target) if can_export && request.settled_length < settled_length => {
                 let mut export =
                     context.ledger.begin_export(&self.shard.id, request.settled_length, request.with_values);
                 request.resume_point.into_iter().for_each(|point| export.resume_from(point));
                 if request.with_values {
-                    export.allow_lost_values(self.find_lost_value_end(context));
+                    export.allow_lost_values(find_lost_value_end(self.get_log(context)));
                 }
                 let transfer = Transfer {
                     id: request.id,
@@ -224,47 +229,49 @@ impl LocalShard {
     /// Returns whether a stalled writer cannot read an uncertified commit, of which it may hold the only copy.
     pub(super) fn has_unrepairable_tail(&self, context: &Context) -> bool {
         self.role.as_writer().is_some_and(|writer| writer.is_stalled(context))
-            && self.list_tail_heads(context).any(|head| self.read_tail_commit(context, head).is_none())
+            && self
+                .get_log(context)
+                .list_tail_heads()
+                .any(|head| self.get_log(context).read_tail_commit(head).is_none())
     }
+}
 
-    /// Reads only the commits that the reply holds, because a tail can be 24 times as large.
-    fn build_tail_reply(&self, context: &Context, start: u64) -> FetchReply {
-        let read_opening = |head: &Signed<Head>| {
-            let commit = (head.kind != HeadKind::Write).then(|| self.read_tail_commit(context, head))?;
-            commit.filter(|commit| opens_term(commit))
-        };
-        let anchor = self.list_tail_heads(context).rev().find_map(read_opening);
-        let log_size = anchor.as_ref().map_or(0, |anchor| anchor.head.counter.sequence);
-        let (mut commits, mut omitted) = (Vec::new(), Vec::new());
-        let mut byte_count = 0;
-        // A forced seal can start before the requester's settled head.
-        let is_needed = |head: &&Signed<Head>| {
-            head.counter.sequence >= start || head.kind == HeadKind::Seal && read_opening(head).is_some()
-        };
-        for head in self.list_tail_heads(context).filter(is_needed) {
-            let (sequence, has_room) =
-                (head.counter.sequence, byte_count <= MAX_TAIL_REPLY_BYTES && omitted.is_empty());
-            let Some(commit) = has_room.then(|| self.read_tail_commit(context, head)).flatten() else {
-                if sequence >= log_size || byte_count > 3 * MAX_TAIL_REPLY_BYTES {
-                    break;
-                }
-                let body =
-                    read_opening(head).map_or(CommitBody::Write(Vec::new()), |commit| commit.body.clone());
-                let commit = Commit { head: head.clone(), body };
-                byte_count += commit.count_bytes();
-                omitted.push(commit);
-                continue;
-            };
-            let path = if sequence < log_size {
-                context.ledger.prove_head(&self.shard.id, sequence, log_size)
-            } else {
-                Vec::new()
-            };
+/// Reads only the commits that the reply holds, because a tail can be 24 times as large.
+fn build_tail_reply(log: ShardLog, start: u64, certified: Option<&Arc<CertifiedHead>>) -> FetchReply {
+    let read_opening = |head: &Signed<Head>| {
+        let commit = (head.kind != HeadKind::Write).then(|| log.read_tail_commit(head))?;
+        commit.filter(|commit| opens_term(commit))
+    };
+    let anchor = log.list_tail_heads().rev().find_map(read_opening);
+    let log_size = anchor.as_ref().map_or(0, |anchor| anchor.head.counter.sequence);
+    let (mut commits, mut omitted) = (Vec::new(), Vec::new());
+    let mut byte_count = 0;
+    // A forced seal can start before the requester's settled head.
+    let is_needed = |head: &&Signed<Head>| {
+        head.counter.sequence >= start || head.kind == HeadKind::Seal && read_opening(head).is_some()
+    };
+    for head in log.list_tail_heads().filter(is_needed) {
+        let (sequence, has_room) =
+            (head.counter.sequence, byte_count <= MAX_TAIL_REPLY_BYTES && omitted.is_empty());
+        let Some(commit) = has_room.then(|| log.read_tail_commit(head)).flatten() else {
+            if sequence >= log_size || byte_count > 3 * MAX_TAIL_REPLY_BYTES {
+                break;
+            }
+            let body = read_opening(head).map_or(CommitBody::Write(Vec::new()), |commit| commit.body.clone());
+            let commit = Commit { head: head.clone(), body };
             byte_count += commit.count_bytes();
-            commits.push((commit, path));
-        }
-        FetchReply::Tail { commits, omitted, anchor, certified: self.get_certified(context).cloned() }
+            omitted.push(commit);
+            continue;
+        };
+        let path = if sequence < log_size {
+            log.ledger.prove_head(&log.shard.id, sequence, log_size)
+        } else {
+            Vec::new()
+        };
+        byte_count += commit.count_bytes();
+        commits.push((commit, path));
     }
+    FetchReply::Tail { commits, omitted, anchor, certified: certified.cloned() }
 }
 
 fn has_withheld_value(context: &Context, shard: ShardId, lab: LabId, reply: &FetchReply) -> bool {

@@ -9,9 +9,12 @@ use rand::Rng;
 
 use super::{
     LocalShard,
+    ancestor_state::is_ancestor_head,
     election::{Election, list_named_writers, remove_contested_promises, select_term_number},
+    forced_seal::{list_required_writers, must_repeat_forced_seal},
     placement::is_permanently_removed,
-    resumption::LogEntry,
+    resumption::{LogEntry, refuse_requests},
+    term_opening::{cite_promises, count_required_promises, describe_adoption, permits_term_start},
     validation::REPLICA_MAJORITY,
 };
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
@@ -34,7 +37,7 @@ impl LocalShard {
         if let Some(head) = &promise.last_head {
             if head.counter.term >= promise.term
                 || (Some(head) != self.shard.base()
-                    && !self.is_ancestor_head(context, head)
+                    && !is_ancestor_head(self.get_log(context), head)
                     && self.verify_head_signer(context, gossip, head).is_err())
             {
                 return;
@@ -73,13 +76,15 @@ impl LocalShard {
             return None;
         };
         // The term was selected before the evidence or the request to resume arrived.
-        if self.is_stopped_term(context, term) {
+        if self.forks.is_stopped_term(self.get_log(context), &self.promise_state, term) {
             self.abandon_campaign(context);
             return None;
         }
         // The candidate's own promise shows that it is durable.
         election.promises().get(&context.me)?;
-        if self.awaits_latest_copy(context, election) || self.awaits_witnesses(context, election) {
+        if self.get_donors(context).awaits_latest_copy(election, self.resume_requests.find_forced().is_some())
+            || self.get_witness_search(context, election).awaits_witnesses(context)
+        {
             return None;
         }
         if self.discard_lost_commits(context) {
@@ -95,18 +100,18 @@ impl LocalShard {
             }
             Ok(_) => {}
             Err(refusal) => {
-                self.resume_requests.refuse_all(context, &refusal);
+                refuse_requests(context, self.resume_requests.take_confirmed(), &refusal);
                 return None;
             }
         }
         let body = self
             .build_term_start(context, election)
-            .filter(|_| !election.ignores_owner_heads && !self.must_repeat_forced_seal(context))
+            .filter(|_| !election.ignores_owner_heads && !must_repeat_forced_seal(self.get_log(context)))
             .or_else(|| self.build_forced_seal(context, election));
         if body.is_some() {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
             context.counters.started_terms += 1;
-            self.witnesses = self.select_witnesses(context, election);
+            self.witnesses = self.get_witness_search(context, election).select_witnesses(context);
             self.start_writer(context, term);
         } else {
             self.fetch_promised_head(context, None);
@@ -117,12 +122,12 @@ impl LocalShard {
     /// Returns whether this candidate holds the last heads of four replicas. It then needs nothing from the fifth, which
     /// could otherwise delay the campaign once for each unsaved commit that it holds or claims.
     pub(super) fn has_log_of_quorum(&self, context: &Context) -> bool {
-        let Some(election) = self.role.as_candidate().filter(|_| self.resume_requests.is_empty()) else {
+        let Some(election) = self.role.as_candidate().filter(|_| !self.resume_requests.is_resuming()) else {
             return false;
         };
         let find_last_head = |replica: &Member| match election.term() {
             Some(_) => election.promises().get(replica)?.last_head.as_ref(),
-            None => self.get_report_since(replica, election.started_at())?.last_head.as_ref(),
+            None => self.reports.get_since(replica, election.started_at())?.last_head.as_ref(),
         };
         let heads = self.descriptor().replicas.iter().filter_map(find_last_head);
         self.has_base(context) && heads.filter(|head| self.has_head(context, head)).count() >= QUORUM_SIZE
@@ -146,9 +151,11 @@ impl LocalShard {
         if term.is_none() {
             self.probe_members(context);
         }
-        self.send_prepares(context, self.list_required_writers(context));
+        self.send_prepares(context, list_required_writers(self.get_log(context)));
         self.probe_donors(context);
-        self.request_witnesses(context);
+        if let Some(election) = self.role.as_candidate() {
+            self.get_witness_search(context, election).request_witnesses(context);
+        }
         self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
     }
 
@@ -175,7 +182,9 @@ impl LocalShard {
             self.list_promised_terms().map(|(_, term)| term.number).collect(),
             self.promise_state.term().number,
             self.may_have_lost_values(context),
-            |number| self.skip_forked_eras(number),
+            |number| {
+                if self.resume_requests.may_end_fork() { self.forks.skip_forked_eras(number) } else { number }
+            },
         );
         let nonce = if is_enforced(Rule::FreshTermNonce) { context.rng.random() } else { 0 };
         let term = Term { number, nonce };
@@ -188,11 +197,11 @@ impl LocalShard {
     /// Returns whether the reports since `started_at` show enough members that can promise. With fewer, a `Prepare` would
     /// stop the running writer and start no other.
     fn can_expect_promises(&self, context: &Context, started_at: Timestamp, signer: Option<Member>) -> bool {
-        let find_report = |member: &Member| self.get_report_since(member, started_at);
+        let find_report = |member: &Member| self.reports.get_since(member, started_at);
         let can_promise =
             |replica: &Member| find_report(replica).is_some_and(|report| !report.is_catching_up);
         let remaining = Vec::from_iter(self.list_remaining_replicas(context));
-        let required_count = self.count_required_promises(context).min(remaining.len());
+        let required_count = count_required_promises(self.get_log(context)).min(remaining.len());
         let is_exempt_from_promise = |signer: &Member| {
             *signer == context.me
                 || is_permanently_removed(context, signer)
@@ -207,7 +216,7 @@ impl LocalShard {
     /// Returns whether a failed fetch has left this candidate without the index while the writer may still be serving.
     /// A `Prepare` would then stop all writes for the whole transfer.
     fn awaits_index(&mut self, context: &Context) -> bool {
-        let reports = self.descriptor().replicas.iter().filter_map(|replica| self.get_report(replica));
+        let reports = self.descriptor().replicas.iter().filter_map(|replica| self.reports.get(replica));
         let mut heads = Vec::from_iter(reports.filter_map(|report| Some(&report.certified.as_ref()?.head)));
         heads.sort_unstable_by_key(|head| head.counter);
         let Some(&&Signed { payload: Head { counter, signer, .. }, .. }) = heads.iter().nth_back(1) else {
@@ -217,7 +226,7 @@ impl LocalShard {
             (self.get_last_counter(context), self.may_have_lost_values(context));
         self.role.as_candidate_mut().is_some_and(|election| election.lacks_index(counter, last_counter))
             && (context.peers.liveness.has_answered(&signer.node) || self.lacks_index_space(context))
-            && self.resume_requests.is_empty()
+            && !self.resume_requests.is_resuming()
             && !may_have_lost_values
     }
 
@@ -247,7 +256,8 @@ impl LocalShard {
             let counter = promise.last_head.as_ref().map(|head| head.counter);
             // Branches of a fork are not ordered; `select_resumed_head` selects among them.
             let is_forked = counter.is_some_and(|counter| {
-                Some(counter.term) == adopted.map(|last| last.term) && self.find_fork(counter.term).is_some()
+                Some(counter.term) == adopted.map(|last| last.term)
+                    && self.forks.find_fork(counter.term).is_some()
             });
             let is_ignored =
                 election.ignores_owner_heads && promise.member.node.lab == self.descriptor().owner;
@@ -273,10 +283,11 @@ impl LocalShard {
             promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerPromise))?;
         }
         promises.retain(is_replica);
-        if !self.permits_term_start(context, &self.describe_adoption(context, &promises), false) {
+        let log = self.get_log(context);
+        if !permits_term_start(log, &describe_adoption(log, &promises), false) {
             return None;
         }
-        let (adopted, promises) = self.cite_promises(context, &promises);
+        let (adopted, promises) = cite_promises(log, &promises);
         Some(CommitBody::TermStart(TermStart {
             adopted,
             promises,
@@ -306,7 +317,7 @@ impl LocalShard {
         else {
             return;
         };
-        let is_resuming = !self.resume_requests.is_empty();
+        let is_resuming = self.resume_requests.is_resuming();
         let is_needed = |head: &Signed<Head>| {
             Some(head.counter) > last_counter || (is_resuming && !self.has_head(context, head))
         };

@@ -8,10 +8,11 @@ use rand::Rng;
 
 use super::{
     LocalShard,
-    ancestor_state::store_ancestor_state,
+    ancestor_state::{store_ancestor_state, verify_transfer_target},
     catch_up::{GAP_DELAY, GapSource},
     export::MAX_TAIL_REPLY_BYTES,
     resumption::LogEntry,
+    term_opening::validate_term_opening,
     validation::Rejection,
 };
 use crate::{
@@ -96,11 +97,12 @@ impl LocalShard {
             Some(GapSource::NewWriter(source)) => return self.send_fetch(context, source),
             Some(GapSource::Any) => {}
         }
-        let mut sources = self.list_nodes_ahead_of(last_counter);
+        let mut sources = self.reports.list_nodes_ahead_of(last_counter);
         // The owner's nodes hold values only in their tails.
         let has_values = |node: &NodeId| {
             node.lab != self.descriptor().owner
-                || self.anti_entropy.reports[node].0.get_certified_counter() <= last_counter
+                || self.reports.get_entry(node).and_then(|(report, _)| report.get_certified_counter())
+                    <= last_counter
         };
         sources.retain(|node| !context.is_down(node) && (self.is_owner(context) || has_values(node)));
         if self.role.as_candidate().is_some_and(|election| election.ignores_owner_heads) {
@@ -178,7 +180,7 @@ impl LocalShard {
             byte_count_limit: self.disk_space.start_size_poll(
                 context,
                 self.describe_importer(context),
-                &self.anti_entropy.reports,
+                &self.reports,
             ),
         };
         self.record_request(context, request.id, source, 0);
@@ -278,14 +280,13 @@ impl LocalShard {
             {
                 self.forward_head(context, head);
             }
-            let reported =
-                self.anti_entropy.reports.get(&from).and_then(|(report, _)| report.get_last_counter());
+            let reported = self.reports.get_entry(&from).and_then(|(report, _)| report.get_last_counter());
             self.catch_up.needs_replacement |= !was_refused
                 && context.ledger.get_resume_point(&self.shard.id).is_none()
                 && reported.is_some_and(|counter| self.may_hold_abandoned_ancestor(context, counter.term));
             // Only a forced seal in that source's tail can replace this copy, and a request for everything gets no tail.
             self.catch_up.needs_replacement &=
-                !(has_outdated_target && self.are_base_holders_removed(context));
+                !(has_outdated_target && self.get_log(context).are_base_holders_removed());
             self.catch_up.record_failure(context.now, from);
         } else if was_transfer && (!self.is_owner(context) || self.is_following(context)) {
             // Any other node of the owner omits the tail, whose values would need a further fetch to settle.
@@ -334,12 +335,12 @@ impl LocalShard {
         target: TransferTarget,
         page: jesper_store::TransferPage,
     ) -> Result<bool, String> {
-        let tree_root = (index == 0).then(|| self.verify_transfer_target(context, &target));
+        let tree_root = (index == 0).then(|| verify_transfer_target(self.get_log(context), &target));
         let tree_root = tree_root.transpose().map_err(|error| error.to_string())?;
         if !self.disk_space.admit_page(
             context,
             self.describe_importer(context),
-            &self.anti_entropy.reports,
+            &self.reports,
             &page,
             tree_root.as_ref().map(|root| (root, target.certified.head.counter)),
         ) {
@@ -366,7 +367,7 @@ impl LocalShard {
             {
                 return Err(Rejection::Conflict.to_string());
             }
-            if self.is_below_base(Some(counter)) {
+            if self.get_log(context).is_below_base(Some(counter)) {
                 store_ancestor_state(context, &self.shard.id, &target);
             }
             self.catch_up.record_transfer(counter);
@@ -414,7 +415,7 @@ impl LocalShard {
         }
         if let Some(anchor) = anchor {
             self.verify_head_signer(context, gossip, &anchor.head)?;
-            self.validate_term_opening(context, anchor)?;
+            validate_term_opening(self.get_log(context), anchor)?;
         }
         let branch = Vec::from_iter(commits.iter().map(|(commit, _)| &**commit).chain(omitted).chain(anchor));
         let mut byte_count = 0;

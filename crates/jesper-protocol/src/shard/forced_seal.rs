@@ -10,9 +10,11 @@ use jesper_types::{
 
 use super::{
     LocalShard,
-    donors::has_lost_replica_majority,
     election::{Election, remove_contested_promises},
+    log::ShardLog,
     placement::is_permanently_removed,
+    report_table::ReportTable,
+    term_opening::{cite_promises, describe_adoption, permits_forced_seal, validate_term_opening},
     validation::REPLICA_MAJORITY,
 };
 use crate::{SECOND, context::Context, gossip::Gossip, message::Report};
@@ -23,18 +25,8 @@ const SEAL_TIMEOUT: u64 = 10 * SECOND;
 const OVERDUE_PROMISE_TIMEOUT: u64 = 3 * SECOND;
 
 impl LocalShard {
-    /// Returns whether the remaining replicas are too few for a quorum without the owner, or have lost the base.
-    pub(super) fn may_need_forced_seal(&self, context: &Context) -> bool {
-        self.list_remaining_replicas(context).count() < QUORUM_SIZE || self.may_have_lost_base(context)
-    }
-
-    /// Returns whether every copy of a saved value may be lost.
     pub(super) fn may_have_lost_values(&self, context: &Context) -> bool {
-        has_lost_replica_majority(context, self.descriptor()) || self.may_have_lost_base(context)
-    }
-
-    pub(super) fn list_remaining_replicas(&self, context: &Context) -> impl Iterator<Item = Member> {
-        self.descriptor().replicas.into_iter().filter(|member| !is_permanently_removed(context, member))
+        may_have_lost_values(self.get_log(context), &self.reports)
     }
 
     /// Returns whether `member` is a node of the owner for which a forced seal with three replicas no longer waits.
@@ -43,14 +35,14 @@ impl LocalShard {
     /// A node that a replica still reaches may be serving.
     pub(super) fn is_overdue_writer(&self, context: &Context, member: &Member) -> bool {
         let confirms_failure = |replica: Member| {
-            let nodes = self.get_report(&replica).and_then(|report| report.reachable_writers.as_ref());
+            let nodes = self.reports.get(&replica).and_then(|report| report.reachable_writers.as_ref());
             nodes.is_some_and(|nodes| !nodes.contains(&member.node))
         };
         member.node.lab == self.descriptor().owner
             && context.get_suspicion(&member.node) == Some(SuspicionReason::Unreachable)
             && self.list_remaining_replicas(context).count() == REPLICA_MAJORITY
             && self.list_remaining_replicas(context).all(confirms_failure)
-            && !self.may_have_lost_base(context)
+            && !may_have_lost_base(self.get_log(context), &self.reports)
     }
 
     /// Returns the value of [`Report::reachable_writers`].
@@ -63,25 +55,12 @@ impl LocalShard {
         Some(nodes.filter(|node| context.membership.is_known_node(node) && !context.is_down(node)).collect())
     }
 
-    /// Returns the promises of the remaining replicas, once all have promised.
-    pub(super) fn list_remaining_promises<'a>(
-        &self,
-        context: &Context,
-        election: &'a Election,
-    ) -> Option<Vec<&'a Signed<Promise>>> {
-        self.list_remaining_replicas(context).map(|member| election.promises().get(&member)).collect()
-    }
-
-    /// Returns the nodes of the owner if no replica remains. Only their promises then exclude a second seal.
-    pub(super) fn list_required_writers(&self, context: &Context) -> Vec<NodeId> {
-        let has_replica = self.list_remaining_replicas(context).next().is_some();
-        if has_replica { Vec::new() } else { context.membership.list_writers(self.descriptor()) }
-    }
-
     /// Removes from this candidate's log what no remaining replica can replay. Returns whether there was any.
     pub(super) fn discard_lost_commits(&mut self, context: &mut Context) -> bool {
-        let promises =
-            self.role.as_candidate().and_then(|election| self.list_remaining_promises(context, election));
+        let promises = self
+            .role
+            .as_candidate()
+            .and_then(|election| list_remaining_promises(self.get_log(context), election));
         let Some(promises) =
             promises.filter(|promises| !promises.is_empty() && self.may_have_lost_values(context))
         else {
@@ -94,10 +73,10 @@ impl LocalShard {
         }
         // Replicas reject a forced seal if they have since copied a later state, or the placement has changed.
         let promised = promises.iter().filter_map(|promise| promise.get_last_counter()).max();
-        let rejected = self
-            .list_tail_seals(context)
-            .into_iter()
-            .find(|commit| commit.body.get_forced_start().is_some() && promised < Some(commit.head.counter));
+        let rejected =
+            self.get_log(context).list_tail_seals().into_iter().find(|commit| {
+                commit.body.get_forced_start().is_some() && promised < Some(commit.head.counter)
+            });
         rejected.inspect(|seal| self.truncate_tail(context, seal.head.counter.sequence)).is_some()
     }
 
@@ -109,13 +88,13 @@ impl LocalShard {
         let overdue_seal =
             self.get_last_counter(context).filter(|_| overdue.is_some() && self.is_sealed(context));
         let cannot_replay = |report: &Report| {
-            let base = self.shard.base().filter(|_| !self.are_base_holders_removed(context));
+            let base = self.shard.base().filter(|_| !self.get_log(context).are_base_holders_removed());
             report.last_head.as_ref().or(base).map(|head| head.counter) < settled.max(overdue_seal)
-                || self.find_settled_head(report).is_some_and(|head| !self.has_head(context, head))
+                || report.find_settled_head(self.shard.id).is_some_and(|head| !self.has_head(context, head))
         };
         let mut remaining = self.list_remaining_replicas(context).peekable();
         remaining.peek().is_some()
-            && remaining.all(|member| self.get_report(&member).is_some_and(cannot_replay))
+            && remaining.all(|member| self.reports.get(&member).is_some_and(cannot_replay))
             && self.may_have_lost_values(context)
     }
 
@@ -128,7 +107,8 @@ impl LocalShard {
     ) -> bool {
         let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
         let may_lose_values = |forced: &&ForcedStart| {
-            forced.promises.len() < REPLICA_MAJORITY || self.is_below_base(forced.get_adopted_counter())
+            forced.promises.len() < REPLICA_MAJORITY
+                || self.get_log(context).is_below_base(forced.get_adopted_counter())
         };
         let omits_settled_head = |forced: &ForcedStart| match forced.adopted.as_deref() {
             Some(Ancestor { head, .. }) if Some(head.counter) == settled => {
@@ -140,21 +120,12 @@ impl LocalShard {
         commit.body.get_forced_start().filter(may_lose_values).is_some_and(omits_settled_head)
             && self.get_last_counter(context).is_some_and(|last| last.term < commit.head.counter.term)
             && self.verify_head_signer(context, gossip, &commit.head).is_ok()
-            && self.validate_term_opening(context, commit).is_ok()
-    }
-
-    /// Returns whether the next term must open with a forced seal too. If a term start certified an earlier seal through
-    /// a forced one, the succession would not show the possible loss.
-    pub(super) fn must_repeat_forced_seal(&self, context: &Context) -> bool {
-        let certifies_earlier_seal =
-            |body: &CommitBody| matches!(body, CommitBody::Seal(seal) if seal.successors.is_empty());
-        self.list_remaining_replicas(context).count() < QUORUM_SIZE
-            && self.list_tail_seals(context).iter().any(|commit| certifies_earlier_seal(&commit.body))
+            && validate_term_opening(self.get_log(context), commit).is_ok()
     }
 
     /// Returns a forced seal if all remaining members have promised, and their promises permit one.
     pub(super) fn build_forced_seal(&self, context: &mut Context, election: &Election) -> Option<CommitBody> {
-        let promises = self.list_remaining_promises(context, election)?;
+        let promises = list_remaining_promises(self.get_log(context), election)?;
         // An empty range proves its saved keys absent, so only the operator can choose that over refusing reads.
         if self.get_state(context).last_head().is_none()
             && self.may_have_lost_values(context)
@@ -175,15 +146,19 @@ impl LocalShard {
             .get_quorum_head(context)
             .map(|head| head.signer)
             .filter(|signer| !is_exempt_from_promise(signer));
-        let writers =
-            self.list_required_writers(context).into_iter().map(|node| context.membership.get_member(&node));
+        let writers = list_required_writers(self.get_log(context))
+            .into_iter()
+            .map(|node| context.membership.get_member(&node));
         let mut members = promises.iter().map(|promise| promise.member).chain(signer).chain(writers);
         if !members.all(|member| covered.iter().any(|promise| promise.member == member))
-            || !self.permits_forced_seal(context, &self.describe_adoption(context, &promises))
+            || !permits_forced_seal(
+                self.get_log(context),
+                &describe_adoption(self.get_log(context), &promises),
+            )
         {
             return None;
         }
-        let (adopted, promises) = self.cite_promises(context, &promises);
+        let (adopted, promises) = cite_promises(self.get_log(context), &promises);
         let replicas = self.descriptor().replicas.iter();
         let incarnations =
             replicas.filter_map(|replica| context.membership.get_incarnation(&replica.node).cloned());
@@ -197,21 +172,29 @@ impl LocalShard {
         }
         Some(CommitBody::Seal(seal))
     }
+}
 
-    /// Returns the certified head of `report`, or the ancestor's head that it holds instead of the base.
-    pub(super) fn find_settled_head<'a>(&self, report: &'a Report) -> Option<&'a Signed<Head>> {
-        let ancestor = report.last_head.as_ref().filter(|head| head.shard != self.shard.id);
-        report.certified.as_ref().map(|certified| &certified.head).or(ancestor)
-    }
+/// Returns whether the next term must open with a forced seal too. If a term start certified an earlier seal through
+/// a forced one, the succession would not show the possible loss.
+pub(super) fn must_repeat_forced_seal(log: ShardLog) -> bool {
+    let certifies_earlier_seal =
+        |body: &CommitBody| matches!(body, CommitBody::Seal(seal) if seal.successors.is_empty());
+    log.list_remaining_replicas().count() < QUORUM_SIZE
+        && log.list_tail_seals().iter().any(|commit| certifies_earlier_seal(&commit.body))
+}
 
-    /// Returns whether the certified copies of the base are lost, and no remaining replica is known to hold it.
-    pub(super) fn may_have_lost_base(&self, context: &Context) -> bool {
-        let holds_base = |member: Member| match self.get_report(&member) {
-            Some(report) => report.certified.is_some(),
-            None => member == context.me && self.has_base(context),
-        };
-        self.are_base_holders_removed(context) && !self.list_remaining_replicas(context).any(holds_base)
-    }
+/// Returns the nodes of the owner if no replica remains. Only their promises then exclude a second seal.
+pub(super) fn list_required_writers(log: ShardLog) -> Vec<NodeId> {
+    let has_replica = log.list_remaining_replicas().next().is_some();
+    if has_replica { Vec::new() } else { log.membership.list_writers(log.descriptor()) }
+}
+
+/// Returns the promises of the remaining replicas, once all have promised.
+pub(super) fn list_remaining_promises<'a>(
+    log: ShardLog,
+    election: &'a Election,
+) -> Option<Vec<&'a Signed<Promise>>> {
+    log.list_remaining_replicas().map(|member| election.promises().get(&member)).collect()
 }
 
 /// Returns whether `promise` reports a log that ends before `head`, or is on another branch of a fork.
@@ -219,4 +202,23 @@ fn lacks_head(promise: &Promise, head: &Head) -> bool {
     let promised_hash = LogSuffix::from_promise(promise).and_then(|log| log.get_hash(head.counter.sequence));
     promise.get_last_counter() < Some(head.counter)
         || promised_hash.is_some_and(|hash| hash != head.compute_hash())
+}
+
+/// Returns whether the remaining replicas are too few for a quorum without the owner, or have lost the base.
+pub(super) fn may_need_forced_seal(log: ShardLog, reports: &ReportTable) -> bool {
+    log.list_remaining_replicas().count() < QUORUM_SIZE || may_have_lost_base(log, reports)
+}
+
+/// Returns whether every copy of a saved value may be lost.
+pub(super) fn may_have_lost_values(log: ShardLog, reports: &ReportTable) -> bool {
+    log.has_lost_replica_majority() || may_have_lost_base(log, reports)
+}
+
+/// Returns whether the certified copies of the base are lost, and no remaining replica is known to hold it.
+pub(super) fn may_have_lost_base(log: ShardLog, reports: &ReportTable) -> bool {
+    let holds_base = |member: Member| match reports.get(&member) {
+        Some(report) => report.certified.is_some(),
+        None => member == *log.me && log.has_base(),
+    };
+    log.are_base_holders_removed() && !log.list_remaining_replicas().any(holds_base)
 }

@@ -42,9 +42,9 @@ impl LocalShard {
             return;
         }
         for node in self.list_former_writers(context) {
-            let is_erased = self.anti_entropy.reports.get(&node).is_some_and(|(report, received_at)| {
+            let is_erased = self.reports.get_entry(&node).is_some_and(|(report, received_at)| {
                 report.get_certified_counter() >= counter
-                    || report.is_without_copy() && *received_at >= started_at
+                    || report.is_without_copy() && received_at >= started_at
             });
             if !context.is_down(&node) && !is_erased {
                 self.send_probe(context, node);
@@ -111,7 +111,7 @@ impl LocalShard {
     fn list_writer_heads<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = &'a Signed<Head>> {
         let heads = self.get_state(context).term_heads().iter().rev();
         heads
-            .take_while(|head| !self.is_below_base(Some(head.counter)))
+            .take_while(|head| !self.get_log(context).is_below_base(Some(head.counter)))
             .filter(|head| may_follow_writes(head))
     }
 }

@@ -4,7 +4,7 @@
 use jesper_types::{status::SuspicionReason, *};
 
 use super::{LocalShard, full_learner::ImportSpace, validation::REPLICA_MAJORITY};
-use crate::{MILLISECOND, context::Context, message::Report};
+use crate::{MILLISECOND, context::Context};
 
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 
@@ -92,33 +92,27 @@ impl LocalShard {
     }
 
     pub(super) fn lacks_replica_space(&self, context: &Context) -> bool {
-        self.anti_entropy.reports.values().any(|(report, _)| report.is_disk_full)
+        self.reports.iter().any(|(_, report)| report.is_disk_full)
             && self.count_writable_replicas(context) < REPLICA_MAJORITY
     }
 
     pub(super) fn count_writable_replicas(&self, context: &Context) -> usize {
         let replicas = self.descriptor().replicas.iter();
-        replicas.filter(|replica| !context.is_down(&replica.node) && !self.has_full_disk(replica)).count()
+        replicas
+            .filter(|replica| !context.is_down(&replica.node) && !self.reports.has_full_disk(replica))
+            .count()
     }
 
     /// Returns whether the replica `node` reports a full disk, and a log that ends before `counter`.
     pub fn is_full_before(&self, node: &NodeId, counter: Counter) -> bool {
-        self.find_full_report(node).is_some_and(|report| report.get_last_counter() < Some(counter))
+        self.reports
+            .find_full_replica(self.descriptor(), node)
+            .is_some_and(|report| report.get_last_counter() < Some(counter))
     }
 
     /// Returns why this node's own checks of `node` justify replacing it in this shard.
     pub(super) fn get_suspicion(&self, context: &Context, node: &NodeId) -> Option<SuspicionReason> {
         let is_full = context.peers.liveness.full_replicas.contains(&(self.shard.id, *node));
         context.get_suspicion(node).or(is_full.then_some(SuspicionReason::Unreachable))
-    }
-
-    /// Returns the report of `node` if it is a replica with a full disk.
-    pub(super) fn find_full_report(&self, node: &NodeId) -> Option<&Report> {
-        let replica = self.descriptor().replicas.iter().find(|replica| replica.node == *node)?;
-        self.get_report(replica).filter(|report| report.is_disk_full)
-    }
-
-    pub(super) fn has_full_disk(&self, replica: &Member) -> bool {
-        self.get_report(replica).is_some_and(|report| report.is_disk_full)
     }
 }

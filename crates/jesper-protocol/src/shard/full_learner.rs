@@ -4,14 +4,15 @@
 //! gets a purge only by a transfer, so one that shrinks the shard needs no free space. If even that one does not fit, the
 //! replica erases its copy first.
 
-use std::{collections::BTreeMap, sync::Arc};
-
 use jesper_store::{Ledger, TransferPage};
 use jesper_tree::{Summary, verify_proof};
 use jesper_types::{Counter, Hash, Member, NodeId, Query, ShardId, Timestamp};
 
-use super::{LocalShard, full_disk::DiskSpace, placement::is_permanently_removed, quota::measure_tree_load};
-use crate::{SECOND, context::Context, message::Report, unlogged_heads::HeadSource};
+use super::{
+    LocalShard, full_disk::DiskSpace, placement::is_permanently_removed, quota::measure_tree_load,
+    report_table::ReportTable,
+};
+use crate::{SECOND, context::Context, unlogged_heads::HeadSource};
 
 /// Doubles with each failure, so that transfers which fit only one at a time stop colliding.
 const MIN_RETRY_DELAY: u64 = SECOND;
@@ -26,8 +27,6 @@ const FULL_CANDIDATE_DELAY: u64 = 15 * SECOND;
 const ERASURE_DELAY: u64 = 5 * SECOND;
 /// An older report does not justify an erasure, because the shard may have grown since.
 const MAX_ERASURE_REPORT_AGE: u64 = SECOND;
-
-type Reports = BTreeMap<NodeId, (Arc<Report>, Timestamp)>;
 
 /// The state of the node that would import.
 #[derive(Clone, Copy)]
@@ -98,7 +97,7 @@ impl DiskSpace {
         &mut self,
         context: &Context,
         importer: Importer,
-        reports: &Reports,
+        reports: &ReportTable,
         page: &TransferPage,
         target: Option<(&Hash, Counter)>,
     ) -> bool {
@@ -170,7 +169,7 @@ impl DiskSpace {
         &mut self,
         context: &Context,
         importer: Importer,
-        reports: &Reports,
+        reports: &ReportTable,
     ) -> Option<u64> {
         if importer.is_candidate || !self.is_import_delayed(context) {
             return None;
@@ -178,7 +177,7 @@ impl DiskSpace {
         self.import.started_at = context.now;
         let space = &self.import;
         let retry_limit = space.failed_import.as_ref()?.target_bytes;
-        if reports.values().all(|(report, _)| report.get_last_counter() <= space.target_counter) {
+        if reports.iter().all(|(_, report)| report.get_last_counter() <= space.target_counter) {
             return Some(retry_limit);
         }
         // An erasure needs the summary of the current head.
@@ -250,7 +249,7 @@ impl LocalShard {
             return;
         }
         let holds_target = |replica: &Member| {
-            let report = self.get_report_since(replica, context.now.saturating_sub(MAX_ERASURE_REPORT_AGE));
+            let report = self.reports.get_since(replica, context.now.saturating_sub(MAX_ERASURE_REPORT_AGE));
             report.is_some_and(|report| {
                 report.get_certified_counter() == Some(target) && report.get_last_counter() == Some(target)
             }) && !context.is_down(&replica.node)
@@ -271,14 +270,13 @@ impl LocalShard {
 
     /// Returns the other node that placement allows in the lab of the first full one among `learners`.
     pub(super) fn find_substitute_learner(&self, context: &Context, learners: &[Member]) -> Option<NodeId> {
-        let mut full_learners = learners.iter().filter(|learner| self.has_full_disk(learner));
+        let mut full_learners = learners.iter().filter(|learner| self.reports.has_full_disk(learner));
         full_learners.find_map(|learner| self.find_other_candidate(context, learner.node))
     }
 }
 
 /// Returns whether the latest reported head is from another node that is up.
-fn has_reachable_writer(context: &Context, reports: &Reports) -> bool {
-    let heads = reports.values().filter_map(|(report, _)| report.last_head.as_ref());
-    let writer = heads.max_by_key(|head| head.counter).map(|head| head.signer.node);
+fn has_reachable_writer(context: &Context, reports: &ReportTable) -> bool {
+    let writer = reports.find_highest_head().map(|head| head.signer.node);
     writer.is_some_and(|node| node != context.me.node && !context.is_down(&node))
 }

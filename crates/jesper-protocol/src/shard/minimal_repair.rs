@@ -7,7 +7,10 @@
 
 use jesper_types::{status::SuspicionReason, *};
 
-use super::{LocalShard, placement::is_permanently_removed};
+use super::{
+    LocalShard,
+    placement::{is_permanently_removed, place_members},
+};
 use crate::context::Context;
 
 impl LocalShard {
@@ -23,7 +26,7 @@ impl LocalShard {
                 && context.membership.is_active(&member.node)
                 && excluded.iter().all(|(node, _)| *node != member.node)
         };
-        let mut additions = self.place_members(context, excluded, &[]);
+        let mut additions = place_members(&context.membership, self.descriptor(), excluded, &[]);
         let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
         let Descriptor { owner, slot, .. } = self.descriptor();
         let labs = context.membership.list_repair_candidates(owner, *slot, &is_excluded);

@@ -14,12 +14,14 @@ mod export;
 mod failover;
 mod fetch;
 mod forced_seal;
+mod fork_set;
 mod forks;
 mod former_writers;
 mod full_disk;
 mod full_learner;
 mod handover;
 mod leadership;
+mod log;
 mod lost_values;
 mod minimal_repair;
 mod move_backoff;
@@ -37,6 +39,8 @@ mod recovery;
 mod rejoin;
 mod replica;
 mod replica_certificate;
+mod report_table;
+mod resume_requests;
 mod resumption;
 mod retries;
 mod role;
@@ -52,7 +56,6 @@ mod writer;
 
 use std::sync::Arc;
 
-use jesper_store::ShardState;
 use jesper_types::{
     status::{ShardRole, ShardStatus},
     wire::Refusal,
@@ -61,14 +64,15 @@ use jesper_types::{
 use rand::Rng;
 
 use self::{
-    anti_entropy::AntiEntropy, catch_up::CatchUp, export::Exports, leadership::Leadership,
-    promise_state::PromiseState, reads::WaitingReads, receipt_confirmation::ComparisonNonces,
-    recovery::Recovery, replica::Tail, resumption::ResumeRequests, role::Role,
-    unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
+    anti_entropy::AntiEntropy, catch_up::CatchUp, donors::DonorSearch, export::Exports, fork_set::ForkSet,
+    leadership::Leadership, promise_state::PromiseState, reads::WaitingReads,
+    receipt_confirmation::ComparisonNonces, recovery::Recovery, replica::Tail, report_table::ReportTable,
+    resume_requests::ResumeRequests, role::Role, unfinished_replays::UnfinishedReplays,
+    write_queue::WriteQueue,
 };
 pub(crate) use self::{
     donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, placement::is_permanently_removed,
-    read_barriers::BarrierRequest, write_queue::MAX_COMMIT_MUTATIONS,
+    read_barriers::BarrierRequest, witnesses::send_witness, write_queue::MAX_COMMIT_MUTATIONS,
 };
 #[cfg(test)]
 use crate::test_values;
@@ -88,20 +92,19 @@ pub(crate) struct LocalShard {
     comparison_nonces: ComparisonNonces,
     tail: Tail,
     anti_entropy: AntiEntropy,
+    reports: ReportTable,
+    donor_search: DonorSearch,
     catch_up: CatchUp,
     unfinished_replays: UnfinishedReplays,
     disk_space: full_disk::DiskSpace,
     exports: Exports,
     waiting_reads: WaitingReads,
-    /// The evidence of this owner's forks that overlap the shard.
-    forks: Vec<Evidence>,
+    forks: ForkSet,
     index_use: surplus_index::IndexUse,
     leadership: Leadership,
     pub delegation: Option<delegation::Delegation>,
     write_load: write_load::WriteLoad,
     resume_requests: ResumeRequests,
-    /// The requests for which this node knows neither a cause nor that the shard is running.
-    unconfirmed_resume_requests: ResumeRequests,
     queue: WriteQueue,
     role: Role,
     /// The witnesses that this node collected before its latest term.
@@ -125,18 +128,19 @@ impl LocalShard {
             comparison_nonces: ComparisonNonces { own: context.rng.random(), replicas: Default::default() },
             tail: Tail::default(),
             anti_entropy: AntiEntropy::new(context.now),
+            reports: ReportTable::default(),
+            donor_search: DonorSearch::default(),
             catch_up: CatchUp::default(),
             unfinished_replays: UnfinishedReplays::default(),
             disk_space: full_disk::DiskSpace::new(&shard),
             exports: Exports::default(),
             waiting_reads: WaitingReads::default(),
-            forks: Vec::new(),
+            forks: ForkSet::default(),
             index_use: surplus_index::IndexUse::new(context.now),
             leadership: Leadership::default(),
             delegation: None,
             write_load: Default::default(),
             resume_requests: ResumeRequests::default(),
-            unconfirmed_resume_requests: ResumeRequests::default(),
             queue: WriteQueue::default(),
             role: Role::Follower,
             witnesses: Vec::new(),
@@ -317,10 +321,6 @@ impl LocalShard {
         self.descriptor().find_replica_index(&context.me)
     }
 
-    pub fn get_last_counter(&self, context: &Context) -> Option<Counter> {
-        self.get_state(context).last_head().map(|head| head.counter)
-    }
-
     /// Returns the replicas other than this node.
     pub fn list_peers(&self, context: &Context) -> Vec<NodeId> {
         self.descriptor()
@@ -336,37 +336,8 @@ impl LocalShard {
         self.waiting_reads.refuse_all(context, refusal);
     }
 
-    fn get_state<'a>(&self, context: &'a Context) -> &'a ShardState {
-        context.ledger.get_shard(&self.shard.id).expect("the ledger holds every open shard")
-    }
-
-    /// Returns the head that this member reports in promises and votes: its last one, or the base while it lacks that.
-    fn get_quorum_head<'a>(&'a self, context: &'a Context) -> Option<&'a Signed<Head>> {
-        if self.has_usable_log(context) { self.get_state(context).last_head() } else { self.shard.base() }
-    }
-
-    /// Returns whether the log holds this shard's own seal, which is not yet known to be certified.
-    fn is_sealed(&self, context: &Context) -> bool {
-        self.get_state(context)
-            .last_head()
-            .is_some_and(|head| head.shard == self.shard.id && head.is_sealed())
-    }
-
-    fn has_base(&self, context: &Context) -> bool {
-        self.shard.base().is_none_or(|base| self.get_settled_length(context) > base.counter.sequence)
-    }
-
     fn is_base_durable(&self, context: &Context) -> bool {
         context.ledger.durable_position() >= self.base_position
-    }
-
-    /// Returns whether the log has the base, or holds an ancestor's state that may have to replace a lost base.
-    fn has_usable_log(&self, context: &Context) -> bool {
-        self.has_base(context) || self.are_base_holders_removed(context)
-    }
-
-    pub fn has_head(&self, context: &Context, head: &Head) -> bool {
-        context.ledger.get_head_hash(&self.shard.id, head.counter.sequence) == Some(head.compute_hash())
     }
 
     fn is_owner(&self, context: &Context) -> bool {

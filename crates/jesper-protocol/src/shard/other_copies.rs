@@ -27,7 +27,7 @@ impl LocalShard {
             !is_permanently_removed(context, replica)
                 && context.peers.get_failed_since(&replica.node).is_none()
                 && !context.peers.failed_audits.contains_key(&replica.node)
-                && self.get_report_since(replica, time).is_some_and(has_copy)
+                && self.reports.get_since(replica, time).is_some_and(has_copy)
         })
     }
 

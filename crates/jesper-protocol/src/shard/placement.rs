@@ -3,7 +3,9 @@
 
 use jesper_types::{status::SuspicionReason, *};
 
-use super::{LocalShard, has_lost_replica_majority, validation::REPLICA_MAJORITY};
+use super::{
+    LocalShard, has_lost_replica_majority, quota::measure_inherited_load, validation::REPLICA_MAJORITY,
+};
 use crate::{context::Context, message::ShardMessage};
 
 const MAX_EXCLUDED_NODES: usize = 32;
@@ -16,7 +18,7 @@ impl LocalShard {
 
     pub fn find_other_candidate(&self, context: &Context, candidate: NodeId) -> Option<NodeId> {
         let Descriptor { owner, slot, .. } = self.descriptor();
-        let is_excluded = |node: &NodeId| self.list_exclusions().iter().any(|(other, _)| other == node);
+        let is_excluded = |node: &NodeId| list_exclusions(&self.shard).iter().any(|(other, _)| other == node);
         let labs = context.membership.list_replica_candidates(owner, *slot, &is_excluded);
         let nodes = labs.into_iter().find(|nodes| nodes.contains(&candidate))?;
         nodes.into_iter().find(|node| *node != candidate)
@@ -32,26 +34,30 @@ impl LocalShard {
         let Some(member_index) = self.get_replica_index(context) else { return };
         // The probe of a node that does not exist would never end.
         let names_unknown_node = plan.excluded.iter().any(|entry| {
-            !context.membership.is_known_node(&entry.0) && !self.list_exclusions().contains(entry)
+            !context.membership.is_known_node(&entry.0) && !list_exclusions(&self.shard).contains(entry)
         });
         if plan.shard != self.shard.id || plan.excluded.len() > MAX_EXCLUDED_NODES || names_unknown_node {
             return;
         }
         let mut is_supported = true;
-        for (node, _) in plan.excluded.iter().filter(|entry| !self.list_exclusions().contains(entry)) {
+        for (node, _) in plan.excluded.iter().filter(|entry| !list_exclusions(&self.shard).contains(entry)) {
             context.probe_node(*node);
             is_supported &= self.get_suspicion(context, node).is_some();
         }
         let current = &self.descriptor().replicas;
         if plan.is_split {
             is_supported &= plan.replicas == *current && self.is_below_shard_limit(context);
-            let added_load = self.measure_inherited_load(context);
+            let added_load = measure_inherited_load(self.get_log(context));
             is_supported = is_supported && context.admit_split(self.descriptor().owner, added_load);
         } else if plan.replicas == *current {
             is_supported &= self.is_reseal_due(context);
         } else {
-            let placed =
-                self.place_members(context, &plan.excluded, &plan.replicas.map(|member| member.node));
+            let placed = place_members(
+                &context.membership,
+                self.descriptor(),
+                &plan.excluded,
+                &plan.replicas.map(|member| member.node),
+            );
             let is_placed = plan
                 .replicas
                 .iter()
@@ -107,7 +113,7 @@ impl LocalShard {
         let Some(signer) = signer.filter(|_| is_replica || is_last_holder) else { return };
         // A stopped shard cannot seal a move, even if its last writer is up.
         let is_stopped = self.get_stop_refusal(context).is_some();
-        let mut excluded = self.list_exclusions().to_vec();
+        let mut excluded = list_exclusions(&self.shard).to_vec();
         let mut is_degraded = false;
         for replica in self.descriptor().replicas {
             is_degraded |= is_permanently_removed(context, &replica)
@@ -133,7 +139,7 @@ impl LocalShard {
     /// Invites the nodes that placement selects without `excluded` and without the learners that have failed too.
     fn invite_learners(&self, context: &mut Context, mut excluded: Vec<(NodeId, SuspicionReason)>) {
         loop {
-            let mut learners = self.place_members(context, &excluded, &[]);
+            let mut learners = place_members(&context.membership, self.descriptor(), &excluded, &[]);
             learners.retain(|member| !self.descriptor().replicas.contains(member));
             learners.iter().for_each(|learner| context.probe_node(learner.node));
             let suspicions = learners
@@ -181,50 +187,9 @@ impl LocalShard {
         }
     }
 
-    /// Returns the nodes that the seal which created this shard excluded from placement.
-    pub(super) fn list_exclusions(&self) -> &[(NodeId, SuspicionReason)] {
-        self.shard.creation.as_ref().map_or(&[], |succession| &succession.seal.excluded)
-    }
-
     pub(super) fn is_below_shard_limit(&self, context: &Context) -> bool {
         let shard_count = context.shard_registry.count_shards(&self.descriptor().owner);
         (shard_count as u64) < context.membership.limits().max_shards_per_owner
-    }
-
-    /// Returns the slot's replicas in rendezvous order, under their current incarnations. Among a lab's
-    /// candidates it selects one in `requested_nodes`, or else the current replica, or else the first.
-    pub(super) fn place_members(
-        &self,
-        context: &Context,
-        excluded: &[(NodeId, SuspicionReason)],
-        requested_nodes: &[NodeId],
-    ) -> Vec<Member> {
-        let descriptor = self.descriptor();
-        let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
-        let place_nodes = |is_excluded: &dyn Fn(&NodeId) -> bool| {
-            let get_rank =
-                |node: &NodeId| (!requested_nodes.contains(node), !descriptor.has_replica_node(node));
-            let labs =
-                context.membership.list_replica_candidates(&descriptor.owner, descriptor.slot, is_excluded);
-            Vec::from_iter(labs.into_iter().filter_map(|nodes| nodes.into_iter().min_by_key(get_rank)))
-        };
-        let mut nodes = place_nodes(&is_excluded);
-        if nodes.len() < REPLICA_COUNT {
-            // In a pool with no spare lab, a suspected copy is better than a missing one.
-            let is_placed = |node: &NodeId| nodes.iter().any(|placed| placed.lab == node.lab);
-            let suspected = place_nodes(&is_placed);
-            nodes.extend(suspected);
-            nodes.truncate(REPLICA_COUNT);
-        }
-        let get_member = |node: NodeId| {
-            let named = descriptor
-                .replicas
-                .iter()
-                .find(|replica| replica.node == node)
-                .map_or(0, |replica| replica.incarnation);
-            Member { node, incarnation: context.membership.get_member(&node).incarnation.max(named) }
-        };
-        nodes.into_iter().map(get_member).collect()
     }
 
     /// Returns the replica set with each of `additions` in place of a replica that is not `placed`:
@@ -260,7 +225,7 @@ impl LocalShard {
     /// Returns the plan that keeps the remaining replicas and replaces those that are permanently removed. Three remaining
     /// replicas can approve an ordinary move later, so the plan then replaces none.
     pub(super) fn plan_forced_replacement(&self, context: &Context) -> Option<SealPlan> {
-        let excluded = self.list_exclusions().to_vec();
+        let excluded = list_exclusions(&self.shard).to_vec();
         let mut replicas = Vec::from_iter(self.list_remaining_replicas(context));
         if replicas.len() >= REPLICA_MAJORITY {
             replicas = self.descriptor().replicas.to_vec();
@@ -293,18 +258,60 @@ impl LocalShard {
 
     /// Lists the members that can replace permanently removed ones in a forced seal, in order of preference.
     fn list_substitutes(&self, context: &Context) -> Vec<Member> {
-        let [preferred, suspected] =
-            [self.list_exclusions(), &[]].map(|excluded| self.place_members(context, excluded, &[]));
+        let [preferred, suspected] = [list_exclusions(&self.shard), &[]]
+            .map(|excluded| place_members(&context.membership, self.descriptor(), excluded, &[]));
         let mut substitutes = [preferred, suspected, self.descriptor().replicas.to_vec()].concat();
         substitutes.sort_by_key(|member| may_be_unknown_to_peers(context, &member.node));
         substitutes
     }
 }
 
+/// Returns the slot's replicas in rendezvous order, under their current incarnations. Among a lab's
+/// candidates it selects one in `requested_nodes`, or else the current replica, or else the first.
+pub(super) fn place_members(
+    membership: &Membership,
+    descriptor: &Descriptor,
+    excluded: &[(NodeId, SuspicionReason)],
+    requested_nodes: &[NodeId],
+) -> Vec<Member> {
+    let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
+    let place_nodes = |is_excluded: &dyn Fn(&NodeId) -> bool| {
+        let get_rank = |node: &NodeId| (!requested_nodes.contains(node), !descriptor.has_replica_node(node));
+        let labs = membership.list_replica_candidates(&descriptor.owner, descriptor.slot, is_excluded);
+        Vec::from_iter(labs.into_iter().filter_map(|nodes| nodes.into_iter().min_by_key(get_rank)))
+    };
+    let mut nodes = place_nodes(&is_excluded);
+    if nodes.len() < REPLICA_COUNT {
+        // In a pool with no spare lab, a suspected copy is better than a missing one.
+        let is_placed = |node: &NodeId| nodes.iter().any(|placed| placed.lab == node.lab);
+        let suspected = place_nodes(&is_placed);
+        nodes.extend(suspected);
+        nodes.truncate(REPLICA_COUNT);
+    }
+    let get_member = |node: NodeId| {
+        let named = descriptor
+            .replicas
+            .iter()
+            .find(|replica| replica.node == node)
+            .map_or(0, |replica| replica.incarnation);
+        Member { node, incarnation: membership.get_member(&node).incarnation.max(named) }
+    };
+    nodes.into_iter().map(get_member).collect()
+}
+
+/// Returns the nodes that the seal which created `shard` excluded from placement.
+pub(super) fn list_exclusions(shard: &Shard) -> &[(NodeId, SuspicionReason)] {
+    shard.creation.as_ref().map_or(&[], |succession| &succession.seal.excluded)
+}
+
 /// Returns whether `member` is retired or has a later incarnation, so that it never joins a quorum again.
 pub fn is_permanently_removed(context: &Context, member: &Member) -> bool {
-    context.membership.is_retired(&member.node)
-        || context.membership.get_member(&member.node).incarnation > member.incarnation
+    is_removed_from(&context.membership, member)
+}
+
+pub(super) fn is_removed_from(membership: &Membership, member: &Member) -> bool {
+    membership.is_retired(&member.node)
+        || membership.get_member(&member.node).incarnation > member.incarnation
 }
 
 /// Returns whether only one of two conflicting node lists may have `node`. A verifier with the other list rejects a

@@ -78,7 +78,10 @@ impl LocalShard {
             }
             _ => (status.can_promise(term), None),
         };
-        if can_promise && self.admits_candidate(context, &candidate) && !self.is_stopped_term(context, term) {
+        if can_promise
+            && self.admits_candidate(context, &candidate)
+            && !self.forks.is_stopped_term(self.get_log(context), &self.promise_state, term)
+        {
             self.raise_promise(context, candidate, term);
         }
         if !can_promise || self.promise_state.current != Some((candidate, term)) {
@@ -95,7 +98,7 @@ impl LocalShard {
             member: context.me,
             last_head: early_head.or_else(|| self.get_quorum_head(context).cloned()),
             earlier_terms: self.promise_state.earlier.clone(),
-            branch: self.list_branch_hashes(context),
+            branch: self.forks.list_branch_hashes(self.get_log(context)),
         };
         context.sign_when_durable(Statement::Promise(Box::new(promise)), Rule::FsyncBeforePromise);
     }

@@ -10,6 +10,7 @@ use jesper_types::{wire::Refusal, *};
 
 use super::{
     LocalShard,
+    log::ShardLog,
     validation::{Rejection, opens_term},
 };
 use crate::{context::Context, gossip::Gossip, owner_loads::MEMORY_WEIGHT};
@@ -61,15 +62,16 @@ impl LocalShard {
             return Err(Refusal::DiskFull);
         }
         self.check_replica_space(context)?;
+        let owner = self.descriptor().owner;
         // A lab at its quota is cleaning up, and some of its removals find nothing left to remove.
         // It must also be able to set a retention period, or to extend one before that removes versions.
         let is_data_put = matches!(mutation.operation, Operation::Put { .. })
             && !mutation.key.is_in_namespace(NAMESPACES_NAMESPACE);
-        let tolerance = if is_data_put { 0 } else { self.get_tolerance(context) / 2 };
-        if !self.exceeds_quota(context, gossip, mutation, tolerance) {
+        let tolerance = if is_data_put { 0 } else { get_tolerance(context, &owner) / 2 };
+        if !exceeds_quota(context, &owner, gossip, mutation, tolerance) {
             return Ok(());
         }
-        let owner = &self.descriptor().owner;
+        let owner = &owner;
         let (usage, quota, tier) =
             (gossip.get_usage(owner), context.get_quota(owner), context.tiers.get_tier(owner));
         if context.tiers.is_own_tier_unknown && !context.tiers.penalized_labs.contains(owner) {
@@ -89,9 +91,9 @@ impl LocalShard {
         gossip: &Gossip,
         commit: &Commit,
     ) -> Result<u64, Rejection> {
-        self.check_tail_size(context, commit)?;
+        check_tail_size(self.get_log(context), commit)?;
         let (owner, mutations) = (self.descriptor().owner, commit.body.mutations());
-        if self.counts_as_term(context, commit)
+        if counts_as_term(context, &owner, commit)
             && !context.budgets.owner_loads.admits_term(&owner, context.now)
         {
             return Err(Rejection::DiskFull);
@@ -110,13 +112,13 @@ impl LocalShard {
         let is_over_quota = !self.is_owner(context)
             && !self.catch_up.is_replaying_replica_tail
             && gossip.get_usage(&owner) >= context.get_quota(&owner)
-            && mutations
-                .iter()
-                .any(|mutation| self.exceeds_quota(context, gossip, mutation, self.get_tolerance(context)));
+            && mutations.iter().any(|mutation| {
+                exceeds_quota(context, &owner, gossip, mutation, get_tolerance(context, &owner))
+            });
         if has_space && !is_over_quota {
             return Ok(0);
         }
-        match self.measure_growth(context, mutations).map_err(CommitError::from)? {
+        match measure_growth(self.get_log(context), mutations).map_err(CommitError::from)? {
             // A commit that cannot become durable would only block the reads of its keys.
             0 if context.ledger.can_become_durable(commit.count_bytes() as u64) => Ok(0),
             _ if !has_space => Err(Rejection::DiskFull),
@@ -130,7 +132,7 @@ impl LocalShard {
     /// Counts an appended commit against the owner's limits. Any member can send one that fails to append.
     pub(super) fn record_admission(&mut self, context: &mut Context, commit: &Commit, excess_growth: u64) {
         let owner = self.descriptor().owner;
-        if self.counts_as_term(context, commit) {
+        if counts_as_term(context, &owner, commit) {
             context.budgets.owner_loads.record_term(owner, context.now);
         }
         if excess_growth > 0 {
@@ -140,73 +142,51 @@ impl LocalShard {
         self.disk_space.import.failed_import = None;
     }
 
-    /// Returns the sum of the amounts by which each of `mutations` would raise its key's charge after the last head.
-    pub(super) fn measure_growth(&self, context: &Context, mutations: &[Mutation]) -> Result<u64, ReadError> {
-        let mut headers = HashMap::new();
-        let mut growth = 0;
-        for mutation in mutations {
-            let current = match headers.remove(&mutation.key) {
-                None => context.ledger.find_header(&self.shard.id, &mutation.key)?,
-                header => header,
-            };
-            // No hash, counter or timestamp affects a charge, and staging rejects an invalid mutation.
-            let (hash, counter) = Default::default();
-            let link = current.as_ref().map(|header| (header, hash));
-            let Ok(header) = mutation.derive_header_with_hash(hash, link, counter, 0) else { continue };
-            growth += header.compute_charge().saturating_sub(current.map_or(0, |old| old.compute_charge()));
-            headers.insert(&mutation.key, header);
-        }
-        Ok(growth)
-    }
-
-    /// No key's charge covers a read barrier either, so an owner that has used up its reserve gets them as rarely as terms.
-    fn counts_as_term(&self, context: &Context, commit: &Commit) -> bool {
-        opens_term(commit)
-            || matches!(commit.body, CommitBody::ReadBarrier(_))
-                && !context.budgets.owner_loads.has_reserve(&self.descriptor().owner)
-    }
-
-    fn check_tail_size(&self, context: &Context, commit: &Commit) -> Result<(), VerifyError> {
-        let state = self.get_state(context);
-        let has_room = if opens_term(commit) {
-            state.tail_bytes() < MAX_TAIL_BYTES + OPENING_RESERVE_BYTES
-        } else {
-            state.tail_bytes() < MAX_TAIL_BYTES
-                && state.next_sequence() - self.get_settled_length(context) < MAX_TAIL_LENGTH
-        };
-        has_room.then_some(()).ok_or(VerifyError::InvalidRecord("too many commits lack a certificate"))
-    }
-
-    /// Returns whether the owner's usage is at least `tolerance` above the quota that applies to `mutation`.
-    fn exceeds_quota(&self, context: &Context, gossip: &Gossip, mutation: &Mutation, tolerance: u64) -> bool {
-        let owner = &self.descriptor().owner;
-        let reserve_bytes =
-            if mutation.key.is_in_namespace(RECEIPTS_NAMESPACE) { RECEIPT_RESERVE_BYTES } else { 0 };
-        gossip.get_usage(owner)
-            >= context.get_quota(owner).saturating_add(tolerance).saturating_add(reserve_bytes)
-    }
-
-    /// An honest writer stops at the quota. The tolerance covers the differences between nodes' views.
-    fn get_tolerance(&self, context: &Context) -> u64 {
-        let quota = context.get_quota(&self.descriptor().owner);
-        context.membership.limits().split_byte_count.saturating_add(quota / TOLERANCE_DIVISOR)
-    }
-
     fn measure_load(&self, context: &Context) -> u64 {
         let (state, summary) = (self.get_state(context), context.ledger.get_summary(&self.shard.id));
         let buffered_bytes = state.tail_bytes() + self.catch_up.buffered_bytes() as u64;
         measure_tree_load(summary)
-            + self.measure_inherited_load(context)
+            + measure_inherited_load(self.get_log(context))
             + self.exports.get_pinned_bytes()
             + buffered_bytes * MEMORY_WEIGHT
     }
+}
 
-    /// Each successor holds its ancestors' whole head log and term heads, which the charges count only once.
-    pub(super) fn measure_inherited_load(&self, context: &Context) -> u64 {
-        let state = self.get_state(context);
-        state.next_sequence() * 2 * size_of::<Hash>() as u64
-            + (state.term_heads().len() * MAX_HEAD_BYTES) as u64 * MEMORY_WEIGHT
+fn check_tail_size(log: ShardLog, commit: &Commit) -> Result<(), VerifyError> {
+    let state = log.get_state();
+    let has_room = if opens_term(commit) {
+        state.tail_bytes() < MAX_TAIL_BYTES + OPENING_RESERVE_BYTES
+    } else {
+        state.tail_bytes() < MAX_TAIL_BYTES
+            && state.next_sequence() - log.get_settled_length() < MAX_TAIL_LENGTH
+    };
+    has_room.then_some(()).ok_or(VerifyError::InvalidRecord("too many commits lack a certificate"))
+}
+
+/// Each successor holds its ancestors' whole head log and term heads, which the charges count only once.
+pub(super) fn measure_inherited_load(log: ShardLog) -> u64 {
+    let state = log.get_state();
+    state.next_sequence() * 2 * size_of::<Hash>() as u64
+        + (state.term_heads().len() * MAX_HEAD_BYTES) as u64 * MEMORY_WEIGHT
+}
+
+/// Returns the sum of the amounts by which each of `mutations` would raise its key's charge after the last head.
+pub(super) fn measure_growth(log: ShardLog, mutations: &[Mutation]) -> Result<u64, ReadError> {
+    let mut headers = HashMap::new();
+    let mut growth = 0;
+    for mutation in mutations {
+        let current = match headers.remove(&mutation.key) {
+            None => log.ledger.find_header(&log.shard.id, &mutation.key)?,
+            header => header,
+        };
+        // No hash, counter or timestamp affects a charge, and staging rejects an invalid mutation.
+        let (hash, counter) = Default::default();
+        let link = current.as_ref().map(|header| (header, hash));
+        let Ok(header) = mutation.derive_header_with_hash(hash, link, counter, 0) else { continue };
+        growth += header.compute_charge().saturating_sub(current.map_or(0, |old| old.compute_charge()));
+        headers.insert(&mutation.key, header);
     }
+    Ok(growth)
 }
 
 pub(super) fn measure_tree_load(summary: jesper_tree::Summary) -> u64 {
@@ -224,4 +204,31 @@ fn sum_loads(context: &Context, shards: &[&mut LocalShard]) -> BTreeMap<LabId, u
 
 fn get_in_flight_bytes(context: &Context) -> u64 {
     context.membership.limits().split_byte_count / IN_FLIGHT_DIVISOR
+}
+
+/// No key's charge covers a read barrier either, so an owner that has used up its reserve gets them as rarely as terms.
+fn counts_as_term(context: &Context, owner: &LabId, commit: &Commit) -> bool {
+    opens_term(commit)
+        || matches!(commit.body, CommitBody::ReadBarrier(_))
+            && !context.budgets.owner_loads.has_reserve(owner)
+}
+
+/// Returns whether the owner's usage is at least `tolerance` above the quota that applies to `mutation`.
+fn exceeds_quota(
+    context: &Context,
+    owner: &LabId,
+    gossip: &Gossip,
+    mutation: &Mutation,
+    tolerance: u64,
+) -> bool {
+    let reserve_bytes =
+        if mutation.key.is_in_namespace(RECEIPTS_NAMESPACE) { RECEIPT_RESERVE_BYTES } else { 0 };
+    gossip.get_usage(owner)
+        >= context.get_quota(owner).saturating_add(tolerance).saturating_add(reserve_bytes)
+}
+
+/// An honest writer stops at the quota. The tolerance covers the differences between nodes' views.
+fn get_tolerance(context: &Context, owner: &LabId) -> u64 {
+    let quota = context.get_quota(owner);
+    context.membership.limits().split_byte_count.saturating_add(quota / TOLERANCE_DIVISOR)
 }

@@ -137,7 +137,7 @@ impl LocalShard {
         }
         let has_space = |replica: &Member| {
             !context.is_down(&replica.node)
-                && self.get_report(replica).is_none_or(|report| !report.lacks_barrier_space)
+                && self.reports.get(replica).is_none_or(|report| !report.lacks_barrier_space)
         };
         if context.ledger.has_barrier_space()
             && self.list_remaining_replicas(context).filter(has_space).count() >= REPLICA_MAJORITY
@@ -156,7 +156,8 @@ impl LocalShard {
         if barriers.waiting.is_empty() || barriers.in_flight.len() >= MAX_BARRIERS_IN_FLIGHT {
             return None;
         }
-        let is_full = |replica: &Member| self.has_full_disk(replica) && !context.is_down(&replica.node);
+        let is_full =
+            |replica: &Member| self.reports.has_full_disk(replica) && !context.is_down(&replica.node);
         let has_full_member = !context.ledger.has_space(1) || self.descriptor().replicas.iter().any(is_full);
         let interval = if has_full_member || !barriers.is_urgent { SLOW_INTERVAL } else { MIN_INTERVAL };
         let earliest = context.now.max(barriers.staged_at + interval);

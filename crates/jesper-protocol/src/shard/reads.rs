@@ -118,7 +118,9 @@ impl LocalShard {
         context.require_current_shard(self.shard.id)?;
         let (min_counter, min_term) =
             self.get_replica_status(context).get_min_vote().ok_or(Refusal::CatchingUp)?;
-        let last_head = self.get_quorum_head(context).filter(|head| !self.is_below_base(Some(head.counter)));
+        let last_head = self
+            .get_quorum_head(context)
+            .filter(|head| !self.get_log(context).is_below_base(Some(head.counter)));
         let counter = match last_head.or(self.shard.base()) {
             Some(head) if head.is_sealed() && is_enforced(Rule::SealCoversKeys) => head.counter,
             _ => context.ledger.get_max_sequence(&self.shard.id, range).map_or_else(

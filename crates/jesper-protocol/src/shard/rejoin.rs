@@ -45,12 +45,12 @@ impl LocalShard {
         term: Term,
         min_counter: Counter,
     ) -> Option<Signed<Head>> {
-        if !self.list_branch_hashes(context).is_empty() {
+        if !self.forks.list_branch_hashes(self.get_log(context)).is_empty() {
             return None;
         }
         let own = self.get_quorum_head(context);
         let min_counter = min_counter.max(own.map(|head| head.counter).unwrap_or_default());
-        let reports = self.descriptor().replicas.iter().filter_map(|replica| self.get_report(replica));
+        let reports = self.descriptor().replicas.iter().filter_map(|replica| self.reports.get(replica));
         let reported = reports.filter_map(|report| report.last_head.as_ref()).filter(|head| {
             Some(*head) == self.shard.base()
                 || head.shard == self.shard.id

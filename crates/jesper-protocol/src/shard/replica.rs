@@ -13,7 +13,7 @@ use super::{
     LocalShard,
     receipt_set::ReceiptKind,
     replica_certificate::ReportedReceipts,
-    validation::{Rejection, opens_term},
+    validation::{Rejection, opens_term, validate_branch},
 };
 use crate::{
     SECOND,
@@ -167,7 +167,9 @@ impl LocalShard {
         if term < self.promise_state.term() && !self.is_owner(context) && is_enforced(Rule::HonorPromise) {
             return Err(Rejection::StaleTerm);
         }
-        if self.is_stopped_term(context, term) && !self.is_owner(context) {
+        if self.forks.is_stopped_term(self.get_log(context), &self.promise_state, term)
+            && !self.is_owner(context)
+        {
             return Err(Rejection::Forked);
         }
         if context.unlogged_heads.is_log_share_full(self.descriptor().owner, context.now)
@@ -180,7 +182,7 @@ impl LocalShard {
             if counter.sequence < self.get_settled_length(context) {
                 return Err(Rejection::Conflict);
             }
-            let opening = self.validate_branch(context, &[&[&**commit], successors].concat())?;
+            let opening = validate_branch(self.get_log(context), &[&[&**commit], successors].concat())?;
             // Otherwise this replica could receipt a second branch of the old term.
             self.raise_promise(context, opening.signer, opening.counter.term);
             self.quarantine_replaced_records(
@@ -311,8 +313,11 @@ impl LocalShard {
             self.tail.settled_at = context.now;
             return context.ledger.settle(&self.shard.id, certified);
         }
-        for commit in
-            self.list_tail_seals(context).iter().filter(|commit| commit.head.counter.sequence <= sequence)
+        for commit in self
+            .get_log(context)
+            .list_tail_seals()
+            .iter()
+            .filter(|commit| commit.head.counter.sequence <= sequence)
         {
             if let CommitBody::Seal(seal) = &commit.body {
                 let certificate = self.build_certificate(context, &certified, &commit.head);
@@ -390,27 +395,5 @@ impl LocalShard {
 
     pub fn get_certified_counter(&self, context: &Context) -> Option<Counter> {
         self.get_certified(context).map(|certified| certified.head.counter)
-    }
-
-    pub(super) fn get_settled_length(&self, context: &Context) -> u64 {
-        self.get_state(context).settled().map_or(0, |settled| settled.head.counter.sequence + 1)
-    }
-
-    pub(super) fn list_tail_heads<'a>(
-        &self,
-        context: &'a Context,
-    ) -> impl DoubleEndedIterator<Item = &'a Signed<Head>> {
-        let state = self.get_state(context);
-        (self.get_settled_length(context)..state.next_sequence())
-            .filter_map(|sequence| state.get_tail_head(sequence))
-    }
-
-    pub(super) fn read_tail_commit(&self, context: &Context, head: &Head) -> Option<Arc<Commit>> {
-        context.ledger.read_commit(&self.shard.id, head.counter.sequence)
-    }
-
-    pub(super) fn list_tail_seals(&self, context: &Context) -> Vec<Arc<Commit>> {
-        let heads = self.list_tail_heads(context).filter(|head| head.kind == HeadKind::Seal);
-        heads.filter_map(|head| self.read_tail_commit(context, head)).collect()
     }
 }

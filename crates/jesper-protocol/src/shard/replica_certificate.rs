@@ -33,7 +33,7 @@ impl LocalShard {
         }
         let own_report = self.build_report(context);
         let reports = self.descriptor().replicas.iter().zip(0..).filter_map(|(member, index)| {
-            let report = if *member == context.me { &own_report } else { self.get_report(member)? };
+            let report = if *member == context.me { &own_report } else { self.reports.get(member)? };
             let receipt = report.last_receipt.as_ref().filter(|receipt| receipt.member_index == index)?;
             (report.last_head.as_ref() == Some(head)).then(|| (*member, receipt.clone()))
         });

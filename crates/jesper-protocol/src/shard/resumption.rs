@@ -6,70 +6,28 @@ use jesper_types::{
     *,
 };
 
-use super::{LocalShard, election::Election, validation::REPLICA_MAJORITY};
+use super::{
+    LocalShard, election::Election, forced_seal::list_remaining_promises, validation::REPLICA_MAJORITY,
+};
 use crate::{SECOND, context::Context};
 
-const RESUME_TIMEOUT: u64 = 10 * SECOND;
 const CONFIRMATION_PROBE_INTERVAL: u64 = SECOND / 4;
-
-/// The requests to resume after a fork or the loss of every copy: their tokens, policies and arrival times.
-#[derive(Default)]
-pub(super) struct ResumeRequests(Vec<(u64, ResumePolicy, Timestamp)>);
 
 /// A sequence with the hash of the head at it.
 pub(super) type LogEntry = (u64, Hash);
 
-impl ResumeRequests {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// If a request accepts the loss of every copy, returns the `saved_head` of the latest such request.
-    pub fn find_forced(&self) -> Option<Option<Hash>> {
-        self.find_branch_choice().or_else(|| self.list_policies().any(is_repair).then_some(None))
-    }
-
-    /// If a request accepts the loss of a fork's branch, returns the `saved_head` of the latest such request.
-    fn find_branch_choice(&self) -> Option<Option<Hash>> {
-        self.list_policies().rev().find_map(|policy| match policy {
-            ResumePolicy::Lossless | ResumePolicy::Repair => None,
-            ResumePolicy::Forced { saved_head } => Some(saved_head),
-        })
-    }
-
-    fn may_end_fork(&self) -> bool {
-        !self.list_policies().all(is_repair)
-    }
-
-    fn list_policies(&self) -> impl DoubleEndedIterator<Item = ResumePolicy> {
-        self.0.iter().map(|(_, policy, _)| *policy)
-    }
-
-    fn complete_all(&mut self, context: &mut Context) {
-        self.0.drain(..).for_each(|(token, ..)| context.send_reply(token, Response::Done));
-    }
-
-    pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
-        self.0.drain(..).for_each(|(token, ..)| context.send_refusal(token, refusal.clone()));
-    }
-}
-
 impl LocalShard {
     pub fn handle_resume(&mut self, context: &mut Context, token: u64, policy: ResumePolicy) {
-        self.unconfirmed_resume_requests.0.push((token, policy, context.now));
+        self.resume_requests.add(token, policy, context.now);
         self.confirm_resume_requests(context);
     }
 
     pub(super) fn tick_resume_requests(&mut self, context: &mut Context) {
-        if self.resume_requests.0.is_empty() && self.unconfirmed_resume_requests.0.is_empty() {
+        if self.resume_requests.is_idle() {
             return;
         }
         self.confirm_resume_requests(context);
-        let lists = [&mut self.resume_requests, &mut self.unconfirmed_resume_requests];
-        let expired = lists
-            .into_iter()
-            .flat_map(|list| list.0.extract_if(.., |(.., time)| context.has_elapsed(*time, RESUME_TIMEOUT)));
-        for (token, ..) in Vec::from_iter(expired) {
+        for token in self.resume_requests.take_expired(context.now) {
             context.send_refusal(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
         }
     }
@@ -77,48 +35,28 @@ impl LocalShard {
     /// Starts a resumption if one is needed. Evidence can reach this node after the request, so only the replicas'
     /// later reports show that none is.
     fn confirm_resume_requests(&mut self, context: &mut Context) {
-        self.refuse_repairs_of_fork(context);
-        let Some(&(.., received_at)) = self.unconfirmed_resume_requests.0.last() else { return };
+        // A repair stays in its era, so evidence that arrives after its seal stops the successor instead.
+        if let Some(evidence) = self.find_stopping_fork(context).cloned() {
+            refuse_requests(context, self.resume_requests.take_repairs(), &Refusal::Forked(evidence));
+        }
+        let Some(received_at) = self.resume_requests.get_last_unconfirmed_time() else { return };
         let is_running = |replica: &&Member| {
-            self.anti_entropy
-                .reports
-                .get(&replica.node)
-                .is_some_and(|(report, time)| *time > received_at && !report.is_forked)
+            self.reports
+                .get_entry(&replica.node)
+                .is_some_and(|(report, time)| time > received_at && !report.is_forked)
         };
         // This node's last head may start a later term that no quorum ever accepted.
         let era = self.get_certified_counter(context).map_or(0, |counter| counter.term.era());
-        let may_be_stopped = self.unconfirmed_resume_requests.may_end_fork()
+        let may_be_stopped = self.resume_requests.may_unconfirmed_end_fork()
             && !self.role.is_writer()
-            && self.list_forked_terms().any(|term| term.era() >= era);
+            && self.forks.list_forked_terms().any(|term| term.era() >= era);
         if may_be_stopped || self.may_have_lost_values(context) {
-            self.resume_requests.0.append(&mut self.unconfirmed_resume_requests.0);
+            self.resume_requests.confirm_all();
         } else if self.descriptor().replicas.iter().filter(is_running).count() >= REPLICA_MAJORITY {
-            self.unconfirmed_resume_requests.complete_all(context);
+            complete_requests(context, self.resume_requests.take_unconfirmed());
         } else if !self.has_probed_within(context, CONFIRMATION_PROBE_INTERVAL) {
             self.probe_members(context);
         }
-    }
-
-    /// A repair stays in its era, so evidence that arrives after its seal stops the successor instead.
-    fn refuse_repairs_of_fork(&mut self, context: &mut Context) {
-        let Some(evidence) = self.find_stopping_fork(context).cloned() else { return };
-        for list in [&mut self.resume_requests, &mut self.unconfirmed_resume_requests] {
-            for (token, ..) in list.0.extract_if(.., |(_, policy, _)| is_repair(*policy)) {
-                context.send_refusal(token, Refusal::Forked(evidence.clone()));
-            }
-        }
-    }
-
-    /// Returns `number`, or during a resumption the first term number from `number` on whose era has no fork.
-    pub(super) fn skip_forked_eras(&self, mut number: u64) -> u64 {
-        while self.resume_requests.may_end_fork()
-            && let era = (Term { number, nonce: 0 }).era()
-            && self.list_forked_terms().any(|term| term.era() == era)
-            && let Some(next) = (era + 1).checked_mul(Term::ERA_LENGTH)
-        {
-            number = next;
-        }
-        number
     }
 
     /// Answers the requests on a shard that closes. The successors of a seal in a forked era are still stopped.
@@ -127,17 +65,21 @@ impl LocalShard {
             .shard_registry
             .get_succession(&self.shard.id)
             .map(|succession| succession.certificate.head().counter.term);
-        if self.find_stopping_fork_since(context, seal_term).is_none() {
-            self.resume_requests.complete_all(context);
+        if self
+            .forks
+            .find_stopping_fork_since(self.get_log(context), &self.promise_state, seal_term)
+            .is_none()
+        {
+            complete_requests(context, self.resume_requests.take_confirmed());
         }
-        self.resume_requests.refuse_all(context, refusal);
-        self.unconfirmed_resume_requests.refuse_all(context, refusal);
+        refuse_requests(context, self.resume_requests.take_confirmed(), refusal);
+        refuse_requests(context, self.resume_requests.take_unconfirmed(), refusal);
     }
 
     /// Answers the requests once the writer has certified a head, unless that one ends the shard.
     pub(super) fn complete_resume_requests(&mut self, context: &mut Context) {
-        if !self.resume_requests.is_empty() && !self.is_sealed(context) {
-            self.resume_requests.complete_all(context);
+        if self.resume_requests.is_resuming() && !self.is_sealed(context) {
+            complete_requests(context, self.resume_requests.take_confirmed());
         }
     }
 
@@ -148,7 +90,9 @@ impl LocalShard {
         context: &Context,
         election: &Election,
     ) -> Result<Option<LogEntry>, Refusal> {
-        let Some(promises) = self.list_remaining_promises(context, election) else { return Ok(None) };
+        let Some(promises) = list_remaining_promises(self.get_log(context), election) else {
+            return Ok(None);
+        };
         let branches = list_possibly_saved(&promises);
         let forced = self.resume_requests.find_branch_choice();
         if branches.len() > 1 && forced.is_none() && is_enforced(Rule::ResumeWithoutLoss) {
@@ -159,7 +103,13 @@ impl LocalShard {
         }
         // The selection trusts every promise, which an ordinary failover must not do.
         let certified_term = self.get_certified_counter(context).map(|counter| counter.term);
-        if self.find_reached_fork(context, |term| Some(term) >= certified_term).is_none() {
+        if self
+            .forks
+            .find_reached_fork(self.get_log(context), &self.promise_state, |term| {
+                Some(term) >= certified_term
+            })
+            .is_none()
+        {
             return Ok(None);
         }
         let certified = election.promises().values().filter_map(|promise| promise.branch.first().copied());
@@ -179,6 +129,10 @@ impl LocalShard {
     }
 }
 
-fn is_repair(policy: ResumePolicy) -> bool {
-    matches!(policy, ResumePolicy::Repair)
+fn complete_requests(context: &mut Context, tokens: Vec<u64>) {
+    tokens.into_iter().for_each(|token| context.send_reply(token, Response::Done));
+}
+
+pub(super) fn refuse_requests(context: &mut Context, tokens: Vec<u64>, refusal: &Refusal) {
+    tokens.into_iter().for_each(|token| context.send_refusal(token, refusal.clone()));
 }

@@ -5,6 +5,7 @@ use jesper_types::{status::SuspicionReason, wire::Refusal, *};
 
 use super::{
     LocalShard,
+    placement::{list_exclusions, place_members},
     reconfiguration::{ApprovedPlan, Reconfiguration, STANDBY_UPDATE_COUNT},
     validation::verify_approval,
 };
@@ -70,7 +71,7 @@ impl LocalShard {
 
     pub(super) fn list_full_learners(&self) -> Vec<NodeId> {
         let learners = self.role.as_writer().into_iter().flat_map(|writer| writer.reconfiguration.learners());
-        learners.filter(|learner| self.has_full_disk(learner)).map(|learner| learner.node).collect()
+        learners.filter(|learner| self.reports.has_full_disk(learner)).map(|learner| learner.node).collect()
     }
 
     pub(super) fn handle_suspicion_report(
@@ -212,7 +213,8 @@ impl LocalShard {
         let substitute = self.find_substitute_learner(context, state.learners());
         let requested_node =
             state.select_requested_node(context.now, substitute, |node| context.is_down(node));
-        let placed = self.place_members(context, &excluded, requested_node.as_slice());
+        let placed =
+            place_members(&context.membership, self.descriptor(), &excluded, requested_node.as_slice());
         let repair = self.select_minimal_repair(context, state, &excluded);
         let placed = repair.map_or(placed, |(addition, _)| vec![addition]);
         let learners: Vec<_> = placed
@@ -231,7 +233,8 @@ impl LocalShard {
                 self.send_message(context, learner.node, ShardMessage::Learn);
                 self.send_probe(context, learner.node);
                 ready.extend(
-                    self.get_report(learner)
+                    self.reports
+                        .get(learner)
                         .filter(|report| target.is_some() && report.get_last_counter() >= target)
                         .map(|_| *learner),
                 );
@@ -275,7 +278,7 @@ impl LocalShard {
     }
 
     fn plan_with_same_replicas(&self, is_split: bool) -> SealPlan {
-        let (replicas, excluded) = (self.descriptor().replicas, self.list_exclusions().to_vec());
+        let (replicas, excluded) = (self.descriptor().replicas, list_exclusions(&self.shard).to_vec());
         SealPlan { shard: self.shard.id, is_split, replicas, excluded }
     }
 
@@ -295,13 +298,13 @@ impl LocalShard {
         let mut excluded =
             state.collect_suspects(context.now, |node| context.peers.get_failed_since(node).is_some());
         // An earlier exclusion keeps its reason.
-        excluded.extend(self.list_exclusions().iter().copied());
+        excluded.extend(list_exclusions(&self.shard).iter().copied());
         excluded.retain(|node, reason| {
             context.probe_node(*node);
             let has_returned = *reason == SuspicionReason::Unreachable
                 && context.peers.liveness.has_answered(node)
                 && context.peers.get_failed_since(node).is_none()
-                && self.find_full_report(node).is_none();
+                && self.reports.find_full_replica(self.descriptor(), node).is_none();
             context.membership.is_active(node) && !has_returned
         });
         let mut excluded = Vec::from_iter(excluded);

@@ -5,7 +5,10 @@
 
 use jesper_types::*;
 
-use super::{LocalShard, ancestor_state::delete_ancestor_states, placement::is_permanently_removed};
+use super::{
+    LocalShard, ancestor_state::delete_ancestor_states, forced_seal::may_need_forced_seal,
+    placement::is_permanently_removed,
+};
 use crate::{SECOND, context::Context};
 
 /// An index stays for this long after its last use.
@@ -72,13 +75,12 @@ impl LocalShard {
             || self.delegation.is_some()
             || !self.queue.is_empty()
             || !self.exports.is_empty()
-            || !self.resume_requests.is_empty()
-            || !self.unconfirmed_resume_requests.is_empty()
+            || !self.resume_requests.is_idle()
             || self.find_stopping_fork(context).is_some()
             || context.is_divergent(self.shard.id)
             || self.get_state(context).has_tail_values()
             || list_index_holders(context, self.descriptor()).contains(&context.me.node)
-            || self.may_need_forced_seal(context)
+            || may_need_forced_seal(self.get_log(context), &self.reports)
     }
 
     fn has_later_copies(&self, context: &Context) -> bool {
@@ -87,7 +89,7 @@ impl LocalShard {
                 && certified.head.signer.node != context.me.node
         };
         self.descriptor().replicas.iter().all(|replica| {
-            let report = self.get_report_since(replica, self.index_use.used_at);
+            let report = self.reports.get_since(replica, self.index_use.used_at);
             report.is_some_and(|report| report.certified.as_ref().is_some_and(is_later))
                 && !is_unavailable(context, replica)
         })

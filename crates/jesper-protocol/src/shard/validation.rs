@@ -5,7 +5,10 @@ use jesper_types::{
     *,
 };
 
-use super::{LocalShard, write_queue::MAX_COMMIT_MUTATIONS};
+use super::{
+    LocalShard, log::ShardLog, placement::list_exclusions, term_opening::validate_term_opening,
+    write_queue::MAX_COMMIT_MUTATIONS,
+};
 use crate::context::Context;
 
 /// The replicas that must support a term start or approve a seal.
@@ -60,7 +63,7 @@ impl LocalShard {
         if commit.body.kind() != HeadKind::Write && commit.count_bytes() > MAX_CONTROL_COMMIT_BYTES {
             return Err(Rejection::OversizedControlCommit(commit.count_bytes()));
         }
-        self.validate_term(context, previous, commit)?;
+        validate_term(self.get_log(context), previous, commit)?;
         if !opens_term(commit) && follows_seal {
             return Err(VerifyError::InvalidSeal("only a term start may follow a seal").into());
         }
@@ -80,36 +83,6 @@ impl LocalShard {
             CommitBody::Seal(seal) => Ok(self.validate_seal(context, head, seal)?),
             CommitBody::ReadBarrier(_) => Ok(()),
         }
-    }
-
-    /// Checks that `branch` may replace the tail from its first sequence on, which must not be settled.
-    /// Returns the head that justifies it: the first one that opens a term above the log's last head.
-    ///
-    /// Promises support any head of a higher term, so each head up to that opening must extend the kept log.
-    pub(super) fn validate_branch<'a>(
-        &self,
-        context: &Context,
-        branch: &[&'a Commit],
-    ) -> Result<&'a Head, Rejection> {
-        let state = self.get_state(context);
-        let last_term = state.last_head().map(|last| last.counter.term);
-        let opening_index = branch.iter().position(|commit| Some(commit.head.counter.term) > last_term);
-        let branch = &branch[..=opening_index.ok_or(Rejection::Conflict)?];
-        let heads = Vec::from_iter(branch.iter().map(|commit| &commit.head.payload));
-        if !is_enforced(Rule::ValidateBranch) {
-            return Ok(heads[heads.len() - 1]);
-        }
-        if !context.ledger.has_consistent_log_roots(&self.shard.id, &heads) {
-            return Err(Rejection::Conflict);
-        }
-        let kept =
-            heads[0].counter.sequence.checked_sub(1).and_then(|sequence| state.get_tail_head(sequence));
-        let mut previous = kept.or(state.settled().map(|settled| &settled.head));
-        for commit in branch {
-            commit.head.verify_signer(self.descriptor(), &context.membership, &context.verifier)?;
-            self.validate_term(context, previous.replace(&commit.head), commit)?;
-        }
-        Ok(heads[heads.len() - 1])
     }
 
     pub(super) fn validate_work_receipt(
@@ -132,27 +105,6 @@ impl LocalShard {
         )
         .map(drop)
         .map_err(|error| Rejection::InvalidWorkReceipt(error.to_string()))
-    }
-
-    /// Checks that `commit` continues the term of `previous`, or validly opens a later one.
-    fn validate_term(
-        &self,
-        context: &Context,
-        previous: Option<&Signed<Head>>,
-        commit: &Commit,
-    ) -> Result<(), VerifyError> {
-        let Head { counter: Counter { term, .. }, signer, .. } = *commit.head;
-        if !opens_term(commit) {
-            let continues_term =
-                previous.is_some_and(|previous| (previous.counter.term, previous.signer) == (term, signer));
-            return continues_term.then_some(()).ok_or(VerifyError::InvalidTermStart(
-                "the log has no term start for the head's term and signer",
-            ));
-        }
-        if previous.is_some_and(|previous| previous.counter.term >= term) {
-            return Err(VerifyError::InvalidTermStart("the term does not exceed the previous head's term"));
-        }
-        self.validate_term_opening(context, commit)
     }
 
     fn validate_seal(&self, context: &mut Context, head: &Head, seal: &Seal) -> Result<(), VerifyError> {
@@ -182,7 +134,7 @@ impl LocalShard {
                 || self.catch_up.is_replaying_replica_tail
                 || !is_enforced(Rule::PlaceForcedSeal);
             let is_valid = seal.successors.len() == 1
-                && seal.excluded == self.list_exclusions()
+                && seal.excluded == list_exclusions(&self.shard)
                 && is_placed
                 && self.descriptor().replicas.iter().all(is_kept);
             return is_valid.then_some(()).ok_or(VerifyError::InvalidSeal(
@@ -204,6 +156,47 @@ impl LocalShard {
             .iter()
             .try_for_each(|approval| verify_approval(context, self.descriptor(), &plan, approval))
     }
+}
+
+/// Checks that `commit` continues the term of `previous`, or validly opens a later one.
+fn validate_term(log: ShardLog, previous: Option<&Signed<Head>>, commit: &Commit) -> Result<(), VerifyError> {
+    let Head { counter: Counter { term, .. }, signer, .. } = *commit.head;
+    if !opens_term(commit) {
+        let continues_term =
+            previous.is_some_and(|previous| (previous.counter.term, previous.signer) == (term, signer));
+        return continues_term.then_some(()).ok_or(VerifyError::InvalidTermStart(
+            "the log has no term start for the head's term and signer",
+        ));
+    }
+    if previous.is_some_and(|previous| previous.counter.term >= term) {
+        return Err(VerifyError::InvalidTermStart("the term does not exceed the previous head's term"));
+    }
+    validate_term_opening(log, commit)
+}
+
+/// Checks that `branch` may replace the tail from its first sequence on, which must not be settled.
+/// Returns the head that justifies it: the first one that opens a term above the log's last head.
+///
+/// Promises support any head of a higher term, so each head up to that opening must extend the kept log.
+pub(super) fn validate_branch<'a>(log: ShardLog, branch: &[&'a Commit]) -> Result<&'a Head, Rejection> {
+    let state = log.get_state();
+    let last_term = state.last_head().map(|last| last.counter.term);
+    let opening_index = branch.iter().position(|commit| Some(commit.head.counter.term) > last_term);
+    let branch = &branch[..=opening_index.ok_or(Rejection::Conflict)?];
+    let heads = Vec::from_iter(branch.iter().map(|commit| &commit.head.payload));
+    if !is_enforced(Rule::ValidateBranch) {
+        return Ok(heads[heads.len() - 1]);
+    }
+    if !log.ledger.has_consistent_log_roots(&log.shard.id, &heads) {
+        return Err(Rejection::Conflict);
+    }
+    let kept = heads[0].counter.sequence.checked_sub(1).and_then(|sequence| state.get_tail_head(sequence));
+    let mut previous = kept.or(state.settled().map(|settled| &settled.head));
+    for commit in branch {
+        commit.head.verify_signer(log.descriptor(), log.membership, log.verifier)?;
+        validate_term(log, previous.replace(&commit.head), commit)?;
+    }
+    Ok(heads[heads.len() - 1])
 }
 
 pub(super) fn verify_approval(

@@ -19,73 +19,69 @@ use crate::{SECOND, context::Context, message::ShardMessage};
 
 const WITNESS_TIMEOUT: u64 = 3 * SECOND;
 
-impl LocalShard {
-    /// Answers a request for a witness of `shard`, of which this node knows no seal.
-    pub fn send_witness(context: &mut Context, to: NodeId, shard: &Shard) {
-        let node = context.me.node;
-        if to.lab != shard.descriptor.owner
-            || !context.membership.list_directory_nodes(&node.lab).contains(&node)
-        {
+/// One campaign's search for witnesses.
+pub(super) struct WitnessSearch<'a> {
+    shard: &'a Shard,
+    election: &'a Election,
+    /// Empty unless the seal may lose values.
+    directory_nodes: BTreeSet<NodeId>,
+}
+
+impl<'a> WitnessSearch<'a> {
+    pub fn new(
+        context: &Context,
+        shard: &'a Shard,
+        election: &'a Election,
+        may_have_lost_values: bool,
+    ) -> Self {
+        let labs = context.membership.list_labs().take_while(|_| may_have_lost_values);
+        let nodes = labs.flat_map(|lab| context.membership.list_directory_nodes(&lab.id));
+        Self { shard, election, directory_nodes: nodes.filter(|node| *node != context.me.node).collect() }
+    }
+
+    pub fn request_witnesses(&self, context: &mut Context) {
+        self.start_lease_wait(context);
+        let is_waiting = context.get_remaining_lease_wait(&self.shard.descriptor) > Some(0);
+        // Another shard may have started the wait, and a directory node may know this one's seal.
+        if is_waiting && !self.election.witnesses().is_empty() {
             return;
         }
-        let remaining_count = count_remaining_replicas(context, &shard.descriptor) as u8;
-        let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.get_wall_time() };
-        let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
-        context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
-    }
-
-    pub(super) fn handle_witness(&mut self, context: &Context, from: NodeId, witness: Signed<Witness>) {
-        if let Some(election) = self.role.as_candidate_mut()
-            && (witness.node, witness.shard) == (from, self.shard.id)
-            && context.verifier.verify(&from.key, &witness).is_ok()
-        {
-            election.add_witness(witness);
-        }
-    }
-
-    pub(super) fn request_witnesses(&mut self, context: &mut Context) {
-        self.start_lease_wait(context);
-        let is_waiting = self.get_remaining_lease_wait(context) > Some(0);
-        // Another shard may have started the wait, and a directory node may know this one's seal.
-        let is_due = |election: &&Election| !is_waiting || election.witnesses().is_empty();
-        let Some(election) = self.role.as_candidate().filter(is_due) else { return };
-        let median_time = compute_median_time(context, election);
-        for node in self.list_consulted_directories(context) {
-            if !election
-                .witnesses()
-                .get(&node)
-                .is_some_and(|witness| is_usable_witness(context, self.descriptor(), witness, median_time))
-            {
+        let median_time = compute_median_time(context, self.election);
+        for node in self.directory_nodes.iter().copied() {
+            if !self.election.witnesses().get(&node).is_some_and(|witness| {
+                is_usable_witness(context, &self.shard.descriptor, witness, median_time)
+            }) {
                 context.probe_node(node);
-                self.send_message(context, node, ShardMessage::RequestWitness);
+                context.send_shard_message(node, self.shard.id, ShardMessage::RequestWitness);
             }
         }
     }
 
     /// Returns whether a directory node may know a seal whose holders are all permanently removed. A second seal would contradict it.
-    pub(super) fn awaits_witnesses(&self, context: &Context, election: &Election) -> bool {
-        let nodes = self.list_consulted_directories(context);
-        let silent = Vec::from_iter(nodes.iter().filter(|node| !election.witnesses().contains_key(node)));
+    pub fn awaits_witnesses(&self, context: &Context) -> bool {
+        let nodes = &self.directory_nodes;
+        let silent =
+            Vec::from_iter(nodes.iter().filter(|node| !self.election.witnesses().contains_key(node)));
         let reachable_labs =
             BTreeSet::from_iter(silent.iter().filter(|node| !context.is_down(node)).map(|node| node.lab));
         // A lab that answers pings but not this request must not block the repair.
-        let tolerated_count = usize::from(context.has_elapsed(election.started_at(), WITNESS_TIMEOUT));
+        let tolerated_count = usize::from(context.has_elapsed(self.election.started_at(), WITNESS_TIMEOUT));
         !nodes.is_empty()
             && (2 * silent.len() > nodes.len()
                 || reachable_labs.len() > tolerated_count
-                || awaits_lease_expiry(context, self.descriptor())
-                || self.select_witnesses(context, election).len()
-                    < context.membership.count_required_witnesses())
+                || awaits_lease_expiry(context, &self.shard.descriptor)
+                || self.select_witnesses(context).len() < context.membership.count_required_witnesses())
     }
 
     /// Returns usable witnesses of distinct other labs, at most as many as a forced seal needs.
-    pub(super) fn select_witnesses(&self, context: &Context, election: &Election) -> Vec<Signed<Witness>> {
-        let mut labs = BTreeSet::from([self.descriptor().owner]);
-        let median_time = compute_median_time(context, election);
-        let usable = election
+    pub fn select_witnesses(&self, context: &Context) -> Vec<Signed<Witness>> {
+        let mut labs = BTreeSet::from([self.shard.descriptor.owner]);
+        let median_time = compute_median_time(context, self.election);
+        let usable = self
+            .election
             .witnesses()
             .values()
-            .filter(|witness| is_usable_witness(context, self.descriptor(), witness, median_time));
+            .filter(|witness| is_usable_witness(context, &self.shard.descriptor, witness, median_time));
         let mut usable = Vec::from_iter(usable);
         usable.sort_by_key(|witness| may_be_unknown_to_peers(context, &witness.node));
         usable
@@ -96,18 +92,14 @@ impl LocalShard {
             .collect()
     }
 
-    pub(super) fn get_remaining_lease_wait(&self, context: &Context) -> Option<u64> {
-        context.get_remaining_lease_wait(self.descriptor())
-    }
-
     fn start_lease_wait(&self, context: &mut Context) {
-        let Some(election) = self.role.as_candidate() else { return };
-        let descriptor = self.descriptor();
-        if !awaits_lease_expiry(context, descriptor) || self.get_remaining_lease_wait(context).is_some() {
+        let descriptor = &self.shard.descriptor;
+        if !awaits_lease_expiry(context, descriptor) || context.get_remaining_lease_wait(descriptor).is_some()
+        {
             return;
         }
-        let nodes = self.list_consulted_directories(context);
-        let witnesses = nodes.iter().filter_map(|node| election.witnesses().get(node));
+        let nodes = &self.directory_nodes;
+        let witnesses = nodes.iter().filter_map(|node| self.election.witnesses().get(node));
         if 2 * witnesses.filter(|witness| covers_removals(context, descriptor, witness)).count()
             >= nodes.len()
         {
@@ -116,14 +108,37 @@ impl LocalShard {
             tracing::warn!(shard = ?self.shard.id, wait_seconds, "a forced seal waits for the leases of retired replicas");
         }
     }
+}
 
-    fn list_consulted_directories(&self, context: &Context) -> BTreeSet<NodeId> {
-        if !self.may_have_lost_values(context) {
-            return BTreeSet::new();
+/// Answers a request for a witness of `shard`, of which this node knows no seal.
+pub(crate) fn send_witness(context: &mut Context, to: NodeId, shard: &Shard) {
+    let node = context.me.node;
+    if to.lab != shard.descriptor.owner || !context.membership.list_directory_nodes(&node.lab).contains(&node)
+    {
+        return;
+    }
+    let remaining_count = count_remaining_replicas(context, &shard.descriptor) as u8;
+    let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.get_wall_time() };
+    let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
+    context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
+}
+
+impl LocalShard {
+    pub(super) fn get_witness_search<'a>(
+        &'a self,
+        context: &Context,
+        election: &'a Election,
+    ) -> WitnessSearch<'a> {
+        WitnessSearch::new(context, &self.shard, election, self.may_have_lost_values(context))
+    }
+
+    pub(super) fn handle_witness(&mut self, context: &Context, from: NodeId, witness: Signed<Witness>) {
+        if let Some(election) = self.role.as_candidate_mut()
+            && (witness.node, witness.shard) == (from, self.shard.id)
+            && context.verifier.verify(&from.key, &witness).is_ok()
+        {
+            election.add_witness(witness);
         }
-        let nodes =
-            context.membership.list_labs().flat_map(|lab| context.membership.list_directory_nodes(&lab.id));
-        nodes.filter(|node| *node != context.me.node).collect()
     }
 }
 

@@ -13,6 +13,7 @@ use jesper_types::{
 
 use super::{
     LocalShard,
+    quota::measure_growth,
     retries::{ChainSearch, answer_retry_after_read_error},
 };
 use crate::{SECOND, context::Context, gossip::Gossip};
@@ -305,14 +306,14 @@ impl LocalShard {
     }
 
     pub(super) fn describe_missing_quorum(&self, context: &Context) -> String {
-        if let Some(wait) = self.get_remaining_lease_wait(context).filter(|wait| *wait > 0) {
+        if let Some(wait) = context.get_remaining_lease_wait(self.descriptor()).filter(|wait| *wait > 0) {
             return format!(
                 "the shard's repair starts in {} s, once its retired replicas cannot be serving any more",
                 wait.div_ceil(crate::SECOND)
             );
         }
         let states = self.descriptor().replicas.map(|replica| {
-            let state = match (context.is_down(&replica.node), self.has_full_disk(&replica)) {
+            let state = match (context.is_down(&replica.node), self.reports.has_full_disk(&replica)) {
                 (true, _) => "is unreachable",
                 (false, true) => "has a full disk",
                 (false, false) => "is reachable",
@@ -375,7 +376,7 @@ impl LocalShard {
             return Ok(Some(Response::Conflict { version }));
         }
         if let Some(refusal) = &write.growth_refusal
-            && self.measure_growth(context, std::slice::from_ref(mutation))? > 0
+            && measure_growth(self.get_log(context), std::slice::from_ref(mutation))? > 0
         {
             return Ok(Some(Response::Refused(Refusal::clone(refusal))));
         }

@@ -67,7 +67,8 @@ impl LocalShard {
         let Some(down_since) = context.peers.liveness.get_down_since(&node) else { return false };
         let state = &mut self.leadership.competing_writers;
         let previous = state.get_entry(context, &node);
-        let is_active = previous.is_some_and(|entry| entry.term < term) && self.resume_requests.is_empty();
+        let is_active =
+            previous.is_some_and(|entry| entry.term < term) && !self.resume_requests.is_resuming();
         let mut deferral_timeout = previous.map_or(0, |entry| entry.deferral_timeout);
         if is_active {
             deferral_timeout = (2 * deferral_timeout).clamp(FIRST_DEFERRAL_TIMEOUT, MAX_DEFERRAL_TIMEOUT);

@@ -10,6 +10,7 @@ use rand::Rng;
 
 use self::{competing_writers::CompetingWriters, takeover::Stall};
 use super::{LocalShard, election::Election, validation::REPLICA_MAJORITY};
+use crate::shard::term_opening::count_required_promises;
 use crate::{MILLISECOND, SECOND, context::Context, liveness::SHUTDOWN_DURATION, message::ShardMessage};
 
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
@@ -86,13 +87,13 @@ impl LocalShard {
         let me = context.me.node;
         if signer == me
             || self.get_delegate(context).is_some()
-            || !self.resume_requests.is_empty()
+            || self.resume_requests.is_resuming()
             || context.membership.is_retired(&signer)
         {
             return false;
         }
         self.leadership.is_preferred = context.find_preferred_writer(self.descriptor()) == Some(me);
-        let reported_at = self.anti_entropy.reports.get(&signer).map(|(_, time)| *time);
+        let reported_at = self.reports.get_entry(&signer).map(|(_, time)| time);
         let Some(election) = self.role.as_candidate_mut().filter(|_| self.leadership.is_preferred) else {
             return true;
         };
@@ -154,7 +155,7 @@ impl LocalShard {
             let preferred = context.find_preferred_writer(self.descriptor());
             self.leadership.is_preferred = preferred == Some(context.me.node);
             // The previous writer keeps serving until this node has the index and sends its `Prepare`.
-            let head = self.find_reported_head().or(self.get_quorum_head(context));
+            let head = self.reports.find_highest_head().or(self.get_quorum_head(context));
             let previous = head
                 .filter(|head| head.counter.term >= self.promise_state.term() && !self.has_lost_term(head))
                 .map(|head| head.signer.node)
@@ -177,7 +178,7 @@ impl LocalShard {
         }
         let is_selected = self.is_selected_writer(context) && !is_deferring;
         let is_eligible =
-            !self.resume_requests.is_empty() || (is_selected && self.get_stop_refusal(context).is_none());
+            self.resume_requests.is_resuming() || (is_selected && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
             self.role.end_election();
             if !context.is_stopping
@@ -197,7 +198,7 @@ impl LocalShard {
 
     /// Returns whether the signer of `head` has reported that it no longer writes in that head's term.
     fn has_lost_term(&self, head: &Head) -> bool {
-        self.get_report(&head.signer).is_some_and(|report| {
+        self.reports.get(&head.signer).is_some_and(|report| {
             !report.is_writer && report.get_last_counter().is_some_and(|last| last.term == head.counter.term)
         })
     }
@@ -229,7 +230,7 @@ impl LocalShard {
     pub(super) fn check_writer_term(&mut self, context: &mut Context) {
         let Some(writer) = self.role.as_writer() else { return };
         let is_superseded = |replica: &&Member| {
-            self.get_report(replica).is_some_and(|report| report.promised_term > writer.term)
+            self.reports.get(replica).is_some_and(|report| report.promised_term > writer.term)
         };
         let mut claimants =
             self.descriptor().replicas.iter().filter(is_superseded).map(|replica| replica.node);
@@ -241,7 +242,7 @@ impl LocalShard {
                     let timeout = if other_count >= REPLICA_MAJORITY { MIN_TERM_DURATION } else { 0 };
                     writer.is_stalled(context)
                         && writer.has_waited_for_certificate(context, timeout)
-                        && other_count + 1 >= self.count_required_promises(context)
+                        && other_count + 1 >= count_required_promises(self.get_log(context))
                 }
             };
         // On slow disks every commit stalls, also the first one of the next term.
@@ -262,7 +263,11 @@ impl LocalShard {
                 self.leadership.claim_backoff = Some((claimant, MAX_TERM_BACKOFF.min(4 * min_duration)));
             }
             self.stop_writer(context, "a replica has promised a later term");
-        } else if self.find_stopping_fork_since(context, Some(writer.term)).is_some() {
+        } else if self
+            .forks
+            .find_stopping_fork_since(self.get_log(context), &self.promise_state, Some(writer.term))
+            .is_some()
+        {
             self.stop_writer(context, "a fork stops the term that continued from the seal");
         } else if self.list_remaining_replicas(context).count() + 1 < writer.get_required_count() {
             self.stop_writer(context, "too few members remain, so the shard needs a forced seal");
@@ -284,11 +289,5 @@ impl LocalShard {
         self.list_remaining_replicas(context)
             .filter(|replica| replica.node != node && !context.is_down(&replica.node))
             .count()
-    }
-
-    /// Returns the highest head that a member has reported. It is not verified.
-    pub(super) fn find_reported_head(&self) -> Option<&Signed<Head>> {
-        let heads = self.anti_entropy.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
-        heads.max_by_key(|head| head.counter)
     }
 }

@@ -3,6 +3,7 @@
 
 use jesper_types::{Descriptor, MAX_VALUE_BYTES, NodeId, Timestamp, wire::MAX_PROBED_WRITERS};
 
+use crate::shard::term_opening::count_required_promises;
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -199,8 +200,11 @@ impl LocalShard {
 
     /// Returns the number of replicas that this node must reach to continue its term, or else to start one.
     fn count_required_replicas(&self, context: &Context) -> usize {
-        let count =
-            if self.role.is_writer() { REPLICA_MAJORITY } else { self.count_required_promises(context) };
+        let count = if self.role.is_writer() {
+            REPLICA_MAJORITY
+        } else {
+            count_required_promises(self.get_log(context))
+        };
         count.min(self.list_remaining_replicas(context).count())
     }
 
@@ -210,7 +214,7 @@ impl LocalShard {
         !self.role.is_writer()
             && (self.disk_space.is_full(context)
                 || failed_import.is_some_and(|failed| !context.ledger.has_space(failed.byte_count)))
-            && self.list_nodes_ahead_of(self.get_last_counter(context)).len() > 1
+            && self.reports.list_nodes_ahead_of(self.get_last_counter(context)).len() > 1
     }
 
     /// Cycles through the last writer, which needs no handover if it still writes, and the nodes after this one.
@@ -219,7 +223,7 @@ impl LocalShard {
         let own_index = nodes.iter().position(|node| *node == me).unwrap_or(0);
         nodes.rotate_left(own_index);
         nodes.retain(|node| *node != me && !context.is_down(node));
-        let signer = self.find_reported_head().map(|head| head.signer.node);
+        let signer = self.reports.find_highest_head().map(|head| head.signer.node);
         nodes.sort_by_key(|node| Some(*node) != signer);
         nodes.get(index.checked_rem(nodes.len())?).copied()
     }
