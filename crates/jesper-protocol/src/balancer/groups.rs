@@ -188,9 +188,7 @@ fn create_group(context: &mut Context, groups: &mut BTreeMap<u64, Group>, writer
     };
     let (id, replicas) = (first_id..MAX_GROUP_COUNT)
         .chain(0..first_id)
-        .filter(|id| {
-            !groups.contains_key(id) && membership.rank_lab_nodes(&writer.lab, *id).first() == Some(&writer)
-        })
+        .filter(|id| !groups.contains_key(id) && membership.is_ranked_first(&writer, *id))
         .map(|id| (id, membership.place_replicas(&writer.lab, ReplicaGroupId::from_group(id), &|_| false)))
         .take(CANDIDATE_ID_COUNT)
         .min_by_key(|(_, replicas)| count_shared(replicas))?;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::{
     Admission, KeyRings, MAX_NODES_PER_LAB, MembershipError, NodeEntry, NodeList, NodeState,
-    SponsorCertificate, UserEntry,
+    SponsorCertificate, UserEntry, rank_cache::RankCache,
 };
 use crate::{Descriptor, Hash, Incarnation, LabId, NodeId, PublicKey, Signed, hash_object};
 
@@ -45,6 +45,7 @@ pub struct Lab {
     /// Covers everything that is derived from `lists`, because nodes with equal hashes exchange none.
     pub(super) list_hash: Hash,
     pub(super) incarnations: BTreeMap<PublicKey, Signed<Incarnation>>,
+    pub(super) rank_cache: RankCache,
     first_list: Arc<NodeList>,
     node_indexes: foldhash::HashMap<PublicKey, u16>,
 }
@@ -135,6 +136,7 @@ impl Lab {
             incarnations: BTreeMap::new(),
             first_list: Arc::new(admission.lab.clone()),
             node_indexes: foldhash::HashMap::default(),
+            rank_cache: RankCache::default(),
         };
         lab.rebuild_nodes();
         lab

@@ -18,6 +18,7 @@ mod node_list;
 mod node_proof;
 mod ordering;
 mod placement;
+mod rank_cache;
 mod sites;
 #[cfg(test)]
 mod tests;

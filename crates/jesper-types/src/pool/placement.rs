@@ -4,7 +4,7 @@
 //! is libm's software implementation, so every platform computes the same order.
 
 use super::{Lab, Membership, NodeEntry, SiteCaps, sites::SiteCounter};
-use crate::{Descriptor, Hash, LabId, NodeId, PoolId, REPLICA_COUNT, ReplicaGroupId, hash_object};
+use crate::{Descriptor, Hash, LabId, NodeId, PoolId, PublicKey, REPLICA_COUNT, ReplicaGroupId, hash_object};
 
 /// A lab may hold a replica on any of this many nodes, which lets it balance them.
 const CANDIDATES_PER_LAB: usize = 2;
@@ -98,13 +98,25 @@ impl Membership {
 
     /// Returns the nodes of `lab` in the rendezvous order of `slot_id`: the active ones, then the draining ones.
     pub fn rank_lab_nodes(&self, lab: &LabId, slot_id: u64) -> Vec<NodeId> {
-        let seed = compute_seed(&self.pool_id(), lab, slot_id);
-        let nodes =
-            self.get_lab(lab).into_iter().flat_map(|lab| &lab.nodes).filter(|node| !node.is_retired());
-        let mut ranked: Vec<_> =
-            nodes.map(|node| (!node.is_active(), score_node(&seed, node), &node.key)).collect();
-        ranked.sort_unstable();
-        ranked.into_iter().map(|(_, _, &key)| NodeId { lab: *lab, key }).collect()
+        let Some(Lab { nodes, rank_cache, .. }) = self.get_lab(lab) else { return Vec::new() };
+        let indexes = rank_cache.get_or_compute(slot_id, || {
+            let seed = compute_seed(&self.pool_id(), lab, slot_id);
+            let usable = nodes.iter().zip(0..).filter(|(node, _)| !node.is_retired());
+            let mut ranked = Vec::from_iter(usable.map(|(node, index)| (compute_rank(&seed, node), index)));
+            ranked.sort_unstable();
+            ranked.into_iter().map(|(_, index)| index).collect()
+        });
+        indexes.into_iter().map(|index| NodeId { lab: *lab, key: nodes[usize::from(index)].key }).collect()
+    }
+
+    /// Returns whether [`Self::rank_lab_nodes`] starts with `node`. If not, that takes only a few hashes.
+    pub fn is_ranked_first(&self, node: &NodeId, slot_id: u64) -> bool {
+        let Some(lab) = self.get_lab(&node.lab) else { return false };
+        let seed = compute_seed(&self.pool_id(), &lab.id, slot_id);
+        lab.get_node(&node.key).filter(|entry| !entry.is_retired()).is_some_and(|entry| {
+            let rank = compute_rank(&seed, entry);
+            lab.nodes.iter().all(|other| other.is_retired() || rank <= compute_rank(&seed, other))
+        })
     }
 }
 
@@ -166,6 +178,10 @@ pub(super) fn select_replicas<'a>(
 
 fn compute_seed(pool: &PoolId, owner: &LabId, slot_id: u64) -> Hash {
     hash_object("jesper.placement", &(pool, owner, slot_id))
+}
+
+fn compute_rank(seed: &Hash, node: &NodeEntry) -> (bool, u64, PublicKey) {
+    (!node.is_active(), score_node(seed, node), node.key)
 }
 
 fn score_node(seed: &Hash, node: &NodeEntry) -> u64 {
