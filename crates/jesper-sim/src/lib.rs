@@ -2,6 +2,7 @@
 //! simulated network, disk and clock, injects faults, and checks each promise. See `docs/internals/testing.md`.
 
 mod arbitrary;
+mod busy_owner_run;
 mod checkers;
 mod client;
 mod collusion;
@@ -11,6 +12,7 @@ mod faults;
 mod forged_openings;
 mod forgery;
 mod iteration;
+mod key_mix;
 mod liar;
 mod load;
 mod load_run;
@@ -33,14 +35,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use jesper_types::fault_injection::{DISABLED_RULE, Rule, SIMULATES_SIGNATURES};
 
-use crate::{checkers::CheckResult, config::Config, simulation::Simulation};
 pub use crate::{
+    busy_owner_run::BusyOwnerRun,
     checkers::{Property, Violation},
     load_run::{LoadRun, MachineFault},
     scale::{PhaseReport, ScaleRun},
     scenarios::{OPEN_BUG_SCENARIOS, SCENARIOS, Scenario},
     statistics::Statistics,
 };
+use crate::{checkers::CheckResult, config::Config, simulation::Simulation};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {

@@ -8,7 +8,8 @@ use rand::{Rng, distr::weighted::WeightedIndex, seq::IndexedRandom};
 
 use crate::{
     checkers::CheckResult,
-    client::{Action, Call, Read},
+    client::{Action, Call},
+    key_mix::KeyMix,
     machine::Usage,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -27,6 +28,8 @@ pub struct Load {
     pub updates_per_second: Vec<f64>,
     /// Whether each lab makes gets in proportion to its puts. Otherwise all make equally many.
     pub has_weighted_readers: bool,
+    pub key_mix: KeyMix,
+    pub value_bytes: usize,
     /// Each owner with its clients' indexes.
     owners: Vec<(LabId, Vec<usize>)>,
     /// The history index and start time of each call since the last report.
@@ -64,6 +67,8 @@ impl Load {
         let mut load = Self {
             updates_per_second: weights.map(|weight| weight * scale).collect(),
             has_weighted_readers: false,
+            key_mix: KeyMix::Uniform,
+            value_bytes: VALUE_BYTES,
             owners: labs.iter().map(|lab| (lab.id, Vec::new())).collect(),
             calls: Vec::new(),
             initial_totals: Totals::read(simulation),
@@ -100,15 +105,17 @@ impl Load {
         let shares = WeightedIndex::new(&self.updates_per_second).expect("some owner has a positive rate");
         while simulation.scheduler.now < end {
             let (owner, owner_clients) = &self.owners[simulation.rng.sample(&shares)];
-            let key = create_key(simulation.rng.random_range(0..simulation.config.key_count));
+            let key = self.key_mix.sample_key(&mut simulation.rng, simulation.config.key_count);
             let (clients, action) = if simulation.rng.random_range(0..=PUTS_PER_GET) == 0 {
                 let reader_index = match self.has_weighted_readers {
                     true => simulation.rng.sample(&shares),
                     false => simulation.rng.random_range(0..self.owners.len()),
                 };
-                (&self.owners[reader_index].1, Action::Read(Read::Get(key), ReadOptions::default()))
+                let read = self.key_mix.sample_read(&mut simulation.rng, key);
+                (&self.owners[reader_index].1, Action::Read(read, ReadOptions::default()))
             } else {
-                (owner_clients, Action::Write(simulation.create_sized_put(key, VALUE_BYTES)))
+                let key = self.key_mix.sample_written_key(&mut simulation.rng, key);
+                (owner_clients, Action::Write(simulation.create_sized_put(key, self.value_bytes)))
             };
             let client = *clients.choose(&mut simulation.rng).expect("each owner has a client");
             self.calls.push((simulation.start_call(client, *owner, action)?, simulation.scheduler.now));
@@ -196,7 +203,7 @@ impl Totals {
             term_count: simulation.statistics.get_count("started terms") + running_terms.sum::<u64>(),
             busy_times: machines
                 .iter()
-                .filter_map(|&index| simulation.machines[index].get_busy_time())
+                .filter_map(|&index| simulation.machines[index].get_busy_time(simulation.scheduler.now))
                 .collect(),
         }
     }

@@ -32,6 +32,9 @@ pub struct Machine {
     busy_us: u64,
     /// Multiplies every CPU time.
     pub slowdown: u64,
+    /// The share of each core that work outside the simulation takes, and since when.
+    background_percent: u64,
+    background_since: Timestamp,
     /// The CPU time that each packet takes outside the nodes.
     pub packet_us: u64,
     /// The machine's next iteration takes their time, so that the processes keep their order in waiting for a core.
@@ -81,6 +84,8 @@ impl Machine {
             core_free_times: vec![0; config.core_count.unwrap_or(0)],
             busy_us: 0,
             slowdown: 1,
+            background_percent: 0,
+            background_since: 0,
             packet_us: 0,
             uncharged_packet_count: 0,
             uplink: line,
@@ -106,17 +111,24 @@ impl Machine {
         let Some(free_at) = self.core_free_times.iter_mut().min() else { return now };
         let cpu_us = cpu_us + std::mem::take(&mut self.uncharged_packet_count) * self.packet_us;
         self.busy_us += cpu_us * self.slowdown;
-        *free_at = now + cpu_us * self.slowdown;
+        *free_at = now + cpu_us * self.slowdown * 100 / (100 - self.background_percent);
         *free_at
     }
 
     /// Returns the mean busy time of the cores, or `None` without cores.
-    pub fn get_busy_time(&self) -> Option<u64> {
-        self.busy_us.checked_div(self.core_free_times.len() as u64)
+    pub fn get_busy_time(&self, now: Timestamp) -> Option<u64> {
+        let background_us = (now - self.background_since) * self.background_percent / 100;
+        Some(self.busy_us.checked_div(self.core_free_times.len() as u64)? + background_us)
+    }
+
+    /// Gives `percent` of each core to work outside the simulation, in slices too short to queue behind.
+    pub fn set_background_percent(&mut self, now: Timestamp, percent: u64) {
+        self.busy_us = self.get_busy_time(now).unwrap_or(0) * self.core_free_times.len() as u64;
+        (self.background_percent, self.background_since) = (percent, now);
     }
 
     pub fn read_meters(&self, now: Timestamp, cpu_wait: u64, network_bytes: u64) -> MachineMeters {
-        let idle_us = self.get_busy_time().map(|busy_us| (now - START_TIME).saturating_sub(busy_us));
+        let idle_us = self.get_busy_time(now).map(|busy_us| (now - START_TIME).saturating_sub(busy_us));
         MachineMeters {
             idle_time: idle_us.map(Duration::from_micros),
             cpu_wait: Duration::from_micros(cpu_wait),

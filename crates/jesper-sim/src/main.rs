@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand, builder::PossibleValuesParser, error::ErrorKind};
 use jesper_sim::{
-    LoadRun, OPEN_BUG_SCENARIOS, Options, SCENARIOS, ScaleRun, Statistics, Violation, run_seed,
+    BusyOwnerRun, LoadRun, OPEN_BUG_SCENARIOS, Options, SCENARIOS, ScaleRun, Statistics, Violation, run_seed,
 };
 use jesper_types::fault_injection::{HAS_SWITCHES, Rule};
 use rayon::prelude::*;
@@ -41,6 +41,8 @@ struct Arguments {
 enum Command {
     /// Runs the main job on machines with a CPU budget, and reports the latencies and the costs per update.
     Load(LoadRun),
+    /// Offers one owner a series of rates with hot keys and appends, and reports the latencies and its machines' load.
+    BusyOwner(BusyOwnerRun),
     /// Runs a large pool through load, an outage and forks, and reports the messages and peers of its nodes.
     Scale(ScaleRun),
 }
@@ -81,6 +83,7 @@ fn run_selection(arguments: &Arguments, seed: u64) -> Vec<Option<Statistics>> {
     };
     match (&arguments.command, &arguments.scenario) {
         (Some(Command::Load(load_run)), _) => vec![report_result("load", load_run.run(seed, options))],
+        (Some(Command::BusyOwner(run)), _) => vec![report_result("busy-owner", run.run(seed, options))],
         (Some(Command::Scale(scale_run)), _) => {
             vec![report_result("scale", scale_run.run(seed, options, |report| println!("{report}")))]
         }
