@@ -77,13 +77,15 @@ def measure_put(network: Network, arguments: argparse.Namespace, index: int, byt
 
 
 def measure_get(network: Network, arguments: argparse.Namespace, _: int, byte_count: int) -> dict[str, float]:
+    initial_bytes = [network.count_bytes(lab, "tx") for lab in range(1, LAB_COUNT)]
     copy, start = network.directory / "copy", time.monotonic()
     network.run_client(0, f"sync lab-00:data/{arguments.steps.index('put')} {copy}")
     rate = round(byte_count / (time.monotonic() - start) / 1e6, 1)
     for path in (network.directory / "source").iterdir():
         assert filecmp.cmp(path, copy / path.name, shallow=False), f"the copy of {path.name} differs"
     shutil.rmtree(copy)
-    return {"mb_s": rate}
+    shares = [(network.count_bytes(lab, "tx") - initial) / byte_count for lab, initial in enumerate(initial_bytes, 1)]
+    return {"mb_s": rate, "replica_bytes": round(sum(shares), 2), "busiest_replica_bytes": round(max(shares), 2)}
 
 
 def measure_small_puts(network: Network, arguments: argparse.Namespace, index: int, _: int) -> dict[str, float]:

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::connection::run_connection;
 use crate::connection_limit::{ConnectionLimit, UnauthenticatedPermit};
 use crate::datagram_socket::{DatagramSocket, DialerSockets};
+use crate::dial_limit::{DialLimit, get_max_open_files};
 use crate::frame::{EncodedMessage, Hello, Kind};
 use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
@@ -88,9 +89,15 @@ impl Endpoint {
         lane: Lane,
         request: &impl BorshSerialize,
     ) -> PendingResponse {
-        self.get_or_dial_link(target, lane)
-            .and_then(|link| link.send_request(request))
-            .unwrap_or_else(PendingResponse::from_error)
+        let slot_key = (target.peer, lane);
+        loop {
+            let target = Target { peer: target.peer, address: &target.address };
+            match self.get_or_dial_link(target, lane).and_then(|link| link.send_request(request)) {
+                // The evicted link's task has not run yet.
+                Err(NetError::Evicted) => self.shared.remove_closed_link(slot_key),
+                result => return result.unwrap_or_else(PendingResponse::from_error),
+            }
+        }
     }
 
     /// Starts a dial unless there is a link. A later frame reports its failure.
@@ -157,10 +164,11 @@ impl Endpoint {
         let instance_id = rand::random();
         let shared = Shared {
             identity,
+            dial_limit: handler.is_none().then(DialLimit::get_process_limit),
             handler,
             counters,
             lab_buffers: LabBuffers::default(),
-            connection_limit: ConnectionLimit::new(rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)),
+            connection_limit: ConnectionLimit::new(get_max_open_files()),
             transfer_clock,
             version_mismatch_logged_at,
             dialer_sockets: DialerSockets::default(),
@@ -196,7 +204,7 @@ impl Endpoint {
             lane: Some(lane),
             unauthenticated_permit: None,
         };
-        tokio::spawn(run_dialer(guard, target.address.to_string()));
+        tokio::spawn(run_dialer(guard, target.address.to_string(), lane));
         Ok(link)
     }
 }
@@ -232,6 +240,8 @@ pub(crate) struct Shared {
     pub transfer_clock: Arc<TransferClock>,
     pub version_mismatch_logged_at: Mutex<Option<Instant>>,
     pub dialer_sockets: DialerSockets,
+    /// Only a client has one.
+    dial_limit: Option<Arc<DialLimit>>,
     resolver: Resolver,
     instance_id: u64,
     slots: RwLock<foldhash::HashMap<(PeerId, Lane), Slot>>,
@@ -245,6 +255,17 @@ impl Shared {
             lane,
             instance_id: self.handler.is_some().then_some(self.instance_id),
             lab: self.identity.lab,
+        }
+    }
+
+    fn remove_closed_link(&self, slot_key: (PeerId, Lane)) {
+        let mut slots = self.slots.write();
+        if slots
+            .get(&slot_key)
+            .and_then(Slot::get_link)
+            .is_some_and(|link| !link.is_ok_and(|link| link.is_open()))
+        {
+            slots.remove(&slot_key);
         }
     }
 }
@@ -297,6 +318,7 @@ impl LinkGuard {
         let slot_key = (self.peer, *self.lane.get_or_insert(lane));
         let mut slots = self.shared.slots.write();
         match slots.get(&slot_key) {
+            _ if !self.link.is_open() => return,
             Some(Slot::Dialing { link, .. }) if !Arc::ptr_eq(link, &self.link) => return,
             Some(Slot::Established { instance_id: current_id, .. }) if *current_id == instance_id => return,
             _ => {}
@@ -329,11 +351,15 @@ impl LinkGuard {
         let slot_key = (self.peer, lane);
         let mut slots = self.shared.slots.write();
         match slots.get(&slot_key) {
-            Some(&Slot::Dialing { ref link, backoff }) if Arc::ptr_eq(link, &self.link) => {
+            Some(&Slot::Dialing { ref link, backoff })
+                if Arc::ptr_eq(link, &self.link) && *reason != NetError::Evicted =>
+            {
                 let retry_at = Instant::now() + backoff.mul_f64(rand::random_range(0.5..1.0));
                 slots.insert(slot_key, Slot::Failed { error: reason.clone(), retry_at, backoff });
             }
-            Some(Slot::Established { link, .. }) if Arc::ptr_eq(link, &self.link) => {
+            Some(Slot::Dialing { link, .. } | Slot::Established { link, .. })
+                if Arc::ptr_eq(link, &self.link) =>
+            {
                 slots.remove(&slot_key);
             }
             _ => return false,
@@ -354,7 +380,14 @@ impl Drop for LinkGuard {
     }
 }
 
-async fn run_dialer(mut guard: LinkGuard, address: String) {
+async fn run_dialer(mut guard: LinkGuard, address: String, lane: Lane) {
+    let _dial_permit = match &guard.shared.dial_limit {
+        Some(limit) => match limit.acquire_permit(&guard.link, lane).await {
+            None => return drop(guard.close(NetError::Evicted)),
+            permit => permit,
+        },
+        None => None,
+    };
     let addresses = guard.shared.resolver.resolve_address(guard.peer.lab, &address).await;
     let handshake = async {
         let mut socket = connect_socket(addresses?.into_iter()).await?;
@@ -363,7 +396,10 @@ async fn run_dialer(mut guard: LinkGuard, address: String) {
         }
         Ok((guard.shared.identity.connect_tls(&mut socket).await?, socket))
     };
-    let result = limit_handshake(handshake).await;
+    let result = tokio::select! {
+        result = limit_handshake(handshake) => result,
+        reason = guard.link.wait_for_close() => return drop(guard.close(reason)),
+    };
     let reason = match result {
         Ok(_) if !guard.link.mark_connected() => return,
         Ok((session, socket)) if session.remote_key == guard.peer.key => {

@@ -29,6 +29,9 @@ pub enum NetError {
     /// The connection was closed because it carried no traffic.
     #[error("the connection was closed after the idle timeout")]
     Idle,
+    /// A client's connection was closed to make room for another one.
+    #[error("the connection was closed at the limit on open files; raise that with `ulimit -n`")]
+    Evicted,
     /// The link's send queue is at its limit.
     #[error("the send queue is full")]
     QueueFull,

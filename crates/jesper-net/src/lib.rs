@@ -14,6 +14,7 @@ mod connection_limit;
 mod datagram_cipher;
 mod datagram_path;
 mod datagram_socket;
+mod dial_limit;
 mod endpoint;
 mod error;
 mod frame;
@@ -29,6 +30,7 @@ mod stream;
 mod tls;
 mod transfer_clock;
 
+pub use dial_limit::get_max_open_files;
 pub use endpoint::{Endpoint, Target, bind_listener};
 pub use error::{NetError, Rejection};
 pub use frame::{EncodedMessage, HEADER_BYTES, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION, measure_payload};

@@ -3,15 +3,18 @@
 //! A link exists before its connection does, so frames queue while it is dialed. Once closed it stays closed.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::frame::{HEADER_BYTES, Kind, append_frame, measure_payload};
 use crate::statistics::Counters;
@@ -114,6 +117,7 @@ struct State {
     queued_bytes: usize,
     pending_requests: foldhash::HashMap<u32, oneshot::Sender<Result<Bytes, NetError>>>,
     next_request_id: u32,
+    last_request_at: Option<Instant>,
     task_waker: Option<Waker>,
     close_reason: Option<NetError>,
     /// Set once a dialed connection may have sent frames.
@@ -161,6 +165,7 @@ impl Link {
         state.next_request_id = next_request_id;
         self.enqueue_frame(&mut state, Kind::Request, request_id, payload)?;
         state.pending_requests.insert(request_id, sender);
+        state.last_request_at = Some(Instant::now());
         let has_own_segment = state.open_segment.len() > SEGMENT_BYTES;
         wake_task(state);
         Ok(PendingResponse { receiver, registration: Some((self, request_id)), has_own_segment })
@@ -181,7 +186,11 @@ impl Link {
             return false;
         }
         let close_reason = Some(NetError::ConnectionLost("an accepted connection replaced the dial".into()));
-        *self.state.lock() = std::mem::replace(&mut *source, State { close_reason, ..State::default() });
+        // The waker is that of the dial's task, which must not stand in for the task of this link.
+        let task_waker = source.task_waker.take();
+        *self.state.lock() =
+            std::mem::replace(&mut *source, State { close_reason, task_waker, ..State::default() });
+        wake_task(source);
         true
     }
 
@@ -194,6 +203,15 @@ impl Link {
 
     pub fn get_queued_bytes(&self) -> usize {
         self.state.lock().queued_bytes
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.state.lock().close_reason.is_none()
+    }
+
+    /// Only the link's task may call this.
+    pub async fn wait_for_close(&self) -> NetError {
+        poll_fn(|context| self.register_waker(context.waker()).err().map_or(Poll::Pending, Poll::Ready)).await
     }
 
     pub fn has_pending_requests(&self) -> bool {
@@ -219,7 +237,22 @@ impl Link {
 
     /// Discards the queue and fails every unanswered request. Returns the reason of the first call.
     pub fn close(&self, reason: NetError) -> NetError {
-        let mut state = self.state.lock();
+        self.close_locked(self.state.lock(), reason)
+    }
+
+    /// Returns the order in which [`Self::evict`] should close links, or `None` if it would not close this one.
+    pub fn get_eviction_rank(&self, min_busy_age: Option<Duration>) -> Option<(bool, Option<Instant>)> {
+        let state = self.state.lock();
+        state.is_evictable(min_busy_age).then(|| (!state.pending_requests.is_empty(), state.last_request_at))
+    }
+
+    /// Closes the link if it has no unanswered request, or its latest request has `min_busy_age`. Returns whether it did.
+    pub fn evict(&self, min_busy_age: Option<Duration>) -> bool {
+        let state = self.state.lock();
+        state.is_evictable(min_busy_age).then(|| self.close_locked(state, NetError::Evicted)).is_some()
+    }
+
+    fn close_locked(&self, mut state: MutexGuard<'_, State>, reason: NetError) -> NetError {
         let reason = state.close_reason.get_or_insert(reason).clone();
         (state.full_segments, state.open_segment) = Default::default();
         self.counters.queued_bytes.fetch_sub(std::mem::take(&mut state.queued_bytes) as u64, Relaxed);
@@ -284,6 +317,15 @@ impl Link {
         state.queued_bytes += frame_length;
         self.counters.queued_bytes.fetch_add(frame_length as u64, Relaxed);
         Ok(())
+    }
+}
+
+impl State {
+    fn is_evictable(&self, min_busy_age: Option<Duration>) -> bool {
+        let has_age = |(time, age): (Instant, Duration)| time.elapsed() >= age;
+        self.close_reason.is_none()
+            && (self.pending_requests.is_empty()
+                || self.last_request_at.zip(min_busy_age).is_some_and(has_age))
     }
 }
 

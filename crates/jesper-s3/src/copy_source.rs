@@ -49,7 +49,7 @@ impl S3Route for EscapingRoute {
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
-        let S3Request { input, method, uri, mut headers, .. } = request;
+        let S3Request { input, method, uri, mut headers, extensions, .. } = request;
         let source = get_header(&headers, X_AMZ_COPY_SOURCE.as_str()).unwrap_or_default();
         let escaped = HeaderValue::try_from(format!("{ESCAPE_BUCKET}/{}", source.trim_start_matches('/')));
         headers.insert(X_AMZ_COPY_SOURCE, escaped.map_err(S3Error::internal_error)?);
@@ -59,8 +59,8 @@ impl S3Route for EscapingRoute {
         });
         let uri = format!("{}?{}", uri.path(), parameters.collect::<Vec<_>>().join("&"));
         let (mut head, ()) = HttpRequest::new(()).into_parts();
-        (head.method, head.uri, head.headers) =
-            (method, uri.parse().map_err(S3Error::internal_error)?, headers);
+        (head.method, head.uri, head.headers, head.extensions) =
+            (method, uri.parse().map_err(S3Error::internal_error)?, headers, extensions);
 
         let result = self.unauthenticated_service.call(HttpRequest::from_parts(head, input)).await;
         let (head, body) = result

@@ -12,6 +12,7 @@ use crate::binary_keys::get_key_name;
 use crate::buckets::Bucket;
 use crate::checksums::{list_requested_algorithms, verify_checksums};
 use crate::error::IntoS3Result;
+use crate::keep_alive::{ResponseKind, allow_early_response};
 use crate::xml_body::verify_xml_body;
 
 pub(crate) struct Gateway {
@@ -59,14 +60,17 @@ impl S3 for Gateway {
     }
 
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Response<ListBucketsOutput> {
+        allow_early_response(&request.extensions, ResponseKind::Document);
         self.list_namespaces(request.input).await.map(S3Response::new)
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Response<ListObjectsOutput> {
+        allow_early_response(&request.extensions, ResponseKind::Document);
         self.list_keys(request.input, &request.headers).await.map(S3Response::new)
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Response<ListObjectsV2Output> {
+        allow_early_response(&request.extensions, ResponseKind::Document);
         self.list_keys_v2(request.input, &request.headers).await.map(S3Response::new)
     }
 
@@ -93,6 +97,7 @@ impl S3 for Gateway {
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Response<CopyObjectOutput> {
+        allow_early_response(&request.extensions, ResponseKind::DocumentOrError);
         self.write_copy(request).await.map(S3Response::new)
     }
 
@@ -108,6 +113,7 @@ impl S3 for Gateway {
         let digests =
             verify_xml_body(&request, DELETE_ELEMENTS, &list_requested_algorithms(&request.headers)?)?;
         verify_checksums(&request.headers, &digests)?;
+        allow_early_response(&request.extensions, ResponseKind::Document);
         self.delete_keys(request.input).await.map(S3Response::new)
     }
 
@@ -126,6 +132,7 @@ impl S3 for Gateway {
         &self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Response<UploadPartCopyOutput> {
+        allow_early_response(&request.extensions, ResponseKind::DocumentOrError);
         self.copy_part(request).await.map(S3Response::new)
     }
 
@@ -134,6 +141,7 @@ impl S3 for Gateway {
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Response<CompleteMultipartUploadOutput> {
         verify_xml_body(&request, COMPLETION_ELEMENTS, &[])?;
+        allow_early_response(&request.extensions, ResponseKind::DocumentOrError);
         self.finish_upload(request).await.map(S3Response::new)
     }
 
@@ -147,6 +155,7 @@ impl S3 for Gateway {
     }
 
     async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Response<ListPartsOutput> {
+        allow_early_response(&request.extensions, ResponseKind::Document);
         self.list_upload_parts(request.input).await.map(S3Response::new)
     }
 
@@ -154,6 +163,7 @@ impl S3 for Gateway {
         &self,
         request: S3Request<ListMultipartUploadsInput>,
     ) -> Response<ListMultipartUploadsOutput> {
+        allow_early_response(&request.extensions, ResponseKind::Document);
         self.list_uploads(request.input).await.map(S3Response::new)
     }
 }

@@ -3,8 +3,6 @@
 //! A page says that it is the last only if proofs cover the rest of the range. If any shard refuses,
 //! the whole request fails.
 
-use std::time::{Duration, Instant};
-
 use futures::TryStreamExt;
 use hyper::HeaderMap;
 use jesper_client::ObjectInfo;
@@ -20,14 +18,9 @@ use s3s::{S3Result, s3_error};
 use crate::attributes::{get_etag, get_header};
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
+use crate::scan::{Group, scan_groups};
 
 const MAX_PAGE_ENTRIES: usize = 1000;
-/// Each large common prefix costs a round trip, so a page is truncated after this time. pyarrow waits for 3 s.
-const MAX_PAGE_DURATION: Duration = Duration::from_secs(2);
-/// The smallest number of keys that one read of a listing with a delimiter asks for.
-const MIN_SCAN_KEYS: usize = 64;
-/// While each read finds only one common prefix, one read in this many tests whether more keys would span several.
-const LONG_SCAN_INTERVAL: usize = 8;
 const INVALID_XML_TEXT: &str = "\u{1}";
 /// Starts with a Unicode noncharacter, and precedes the hexadecimal form of a name.
 const BINARY_MARKER_PREFIX: &str = "\u{fdd0}hex-";
@@ -64,6 +57,10 @@ fn encode_marker(name: Vec<u8>) -> String {
         Ok(text) if !text.starts_with(BINARY_MARKER_PREFIX) => text.into(),
         _ => format!("{BINARY_MARKER_PREFIX}{}", hex::encode(name)),
     }
+}
+
+fn build_bound(namespace: &str, name: &[u8]) -> Vec<u8> {
+    [&Key::get_namespace_range(namespace).start, name].concat()
 }
 
 fn decode_marker(marker: &str) -> Vec<u8> {
@@ -188,7 +185,7 @@ impl Gateway {
         })
     }
 
-    /// Returns the objects and common prefixes after `marker`. It seeks past the keys of a common prefix.
+    /// Returns the objects and common prefixes after `marker`.
     async fn scan_bucket(
         &self,
         bucket_name: &str,
@@ -196,35 +193,23 @@ impl Gateway {
         marker: &[u8],
     ) -> S3Result<Page<ObjectInfo>> {
         let bucket = self.open_bucket(bucket_name).await?;
-        let deadline = Instant::now() + MAX_PAGE_DURATION;
-        let mut page = Page { entries: Vec::new(), next_marker: None };
-        let mut scan_limit = if selection.delimiter.is_empty() { selection.limit + 1 } else { MIN_SCAN_KEYS };
-        for read_index in 0.. {
-            let previous_count = page.entries.len();
-            let range = selection
-                .build_range(&bucket.namespace, page.entries.last().map_or(marker, |(name, _)| name));
-            let objects: Vec<_> = self
-                .client
-                .list(bucket.owner, range, scan_limit as u64)
-                .try_collect()
-                .await
-                .map_s3_error()?;
-            let is_complete = objects.len() < scan_limit;
-            for info in objects {
-                selection.add_entry(&mut page, info.key().clone().name(), info);
-            }
-            if !is_complete && Instant::now() >= deadline {
-                page.mark_truncated();
-            }
-            if is_complete || page.next_marker.is_some() || selection.limit == 0 {
-                break;
-            }
-            let (missing_count, new_count) =
-                (selection.limit + 1 - page.entries.len(), page.entries.len() - previous_count);
-            scan_limit = match new_count {
-                ..=1 if read_index % LONG_SCAN_INTERVAL != 0 => MIN_SCAN_KEYS,
-                _ => (missing_count * scan_limit / new_count.max(1)).clamp(MIN_SCAN_KEYS, MAX_PAGE_ENTRIES),
+        let read_groups = |range, key_count: usize| {
+            let to_group = |info: ObjectInfo| Group {
+                keys: selection.build_group(&bucket.namespace, info.key().name()),
+                item: info,
             };
+            self.client.list(bucket.owner, range, key_count as u64).map_ok(to_group).try_collect()
+        };
+        let range = selection.build_range(&bucket.namespace, marker);
+        let scan = scan_groups(range, selection.limit, !selection.delimiter.is_empty(), read_groups)
+            .await
+            .map_s3_error()?;
+        let mut page = Page { entries: Vec::new(), next_marker: None };
+        for Group { item: info, .. } in scan.groups {
+            selection.add_entry(&mut page, info.key().clone().name(), info);
+        }
+        if !scan.is_complete {
+            page.mark_truncated();
         }
         Ok(page)
     }
@@ -260,13 +245,17 @@ impl<'a> Selection<'a> {
 
     /// Returns the selected keys that follow `marker` and its common prefix.
     fn build_range(&self, namespace: &str, marker: &[u8]) -> KeyRange {
-        let build_bound = |name: &[u8]| [&Key::get_namespace_range(namespace).start, name].concat();
-        let listed = match self.find_common_prefix(marker) {
-            Some(common_prefix) => KeyRange::prefix(build_bound(common_prefix)),
-            None => KeyRange::point(build_bound(marker)),
-        };
-        let start = listed.end.expect("a range inside a namespace is bounded");
-        KeyRange::prefix(build_bound(self.prefix.as_bytes())).intersect(&KeyRange { start, end: None })
+        let start = self.build_group(namespace, marker).end.expect("a range inside a namespace is bounded");
+        KeyRange::prefix(build_bound(namespace, self.prefix.as_bytes()))
+            .intersect(&KeyRange { start, end: None })
+    }
+
+    /// Returns the keys that are listed as one entry with `name`.
+    fn build_group(&self, namespace: &str, name: &[u8]) -> KeyRange {
+        match self.find_common_prefix(name) {
+            Some(common_prefix) => KeyRange::prefix(build_bound(namespace, common_prefix)),
+            None => KeyRange::point(build_bound(namespace, name)),
+        }
     }
 
     fn find_common_prefix<'n>(&self, name: &'n [u8]) -> Option<&'n [u8]> {

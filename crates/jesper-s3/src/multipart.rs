@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use futures::FutureExt;
-use hyper::HeaderMap;
-use jesper_client::{Metadata, ObjectError, Part, PutOptions, Upload, UploadId};
+use hyper::{HeaderMap, header};
+use jesper_client::{Metadata, ObjectError, Part, PutOptions, StagedPart, Upload, UploadId};
 use s3s::dto::{
     self, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, CopyPartResult,
     CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput,
     Part as ListedPart, UploadPartCopyInput, UploadPartCopyOutput, UploadPartInput, UploadPartOutput,
 };
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use crate::attributes::{Attributes, ETAG, build_checksum_headers, collect_metadata, get_stored_etag};
 use crate::body::HashedBody;
@@ -22,6 +22,7 @@ use crate::checksums::{
 use crate::conditions::save_copy;
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
+use crate::keep_alive::{ResponseKind, allow_early_response};
 use crate::listing::parse_page_limit;
 use crate::read::stream_bytes;
 
@@ -56,13 +57,18 @@ impl Gateway {
         &self,
         request: S3Request<UploadPartInput>,
     ) -> S3Result<S3Response<UploadPartOutput>> {
-        let S3Request { input, headers, trailing_headers, .. } = request;
+        let S3Request { input, headers, trailing_headers, extensions, .. } = request;
         let upload = self.open_upload(&input.bucket, &input.key, &input.upload_id).await?;
         let algorithms = list_part_algorithms(&upload, &headers)?;
         let body = HashedBody::from_request(input.body, headers, trailing_headers, &algorithms);
-        let digests = save_part(&upload, input.part_number, body, None).await?;
-        let output = UploadPartOutput { e_tag: get_stored_etag(&digests), ..Default::default() };
-        Ok(S3Response::with_headers(output, build_checksum_headers(&digests)))
+        let (part, digests) = stage_part(&upload, input.part_number, body).await?;
+        let mut headers = build_checksum_headers(&digests);
+        let etag = get_stored_etag(&digests).map(|etag| etag.to_http_header()).transpose();
+        headers.extend(etag.map_err(S3Error::internal_error)?.map(|etag| (header::ETAG, etag)));
+        // A completion lists only saved parts, so an early response cannot confirm an object that lacks this one.
+        allow_early_response(&extensions, ResponseKind::Headers(headers.clone()));
+        save_part(part, input.part_number, digests).await?;
+        Ok(S3Response::with_headers(UploadPartOutput::default(), headers))
     }
 
     pub async fn copy_part(&self, request: S3Request<UploadPartCopyInput>) -> S3Result<UploadPartCopyOutput> {
@@ -83,7 +89,9 @@ impl Gateway {
         let body = HashedBody::new(stream_bytes(&source, bytes), &list_part_algorithms(&upload, &headers)?);
         let is_in_place = (source.info.owner, source.info.key()) == (self.client.lab(), upload.key());
         let source_version = is_in_place.then_some(source.info.header.version);
-        let digests = save_part(&upload, input.part_number, body, source_version).await?;
+        let (part, mut digests) = stage_part(&upload, input.part_number, body).await?;
+        digests.extend(source_version.map(|version| (SOURCE_VERSION.into(), version.to_string())));
+        save_part(part, input.part_number, digests.clone()).await?;
         let last_modified = Some(std::time::SystemTime::now().into());
         let result = build_with_checksums!(
             &digests,
@@ -223,20 +231,21 @@ fn list_part_algorithms(upload: &Upload, headers: &HeaderMap) -> S3Result<Vec<Al
         .collect())
 }
 
-async fn save_part(
+/// Returns the part with its verified digests.
+async fn stage_part(
     upload: &Upload,
     number: i32,
     mut body: HashedBody,
-    source_version: Option<u64>,
-) -> S3Result<Attributes> {
+) -> S3Result<(StagedPart, Attributes)> {
     if !(1..=MAX_PART_NUMBER).contains(&(number as u32)) {
         return Err(s3_error!(InvalidArgument, "partNumber is {number}; expected 1 to {MAX_PART_NUMBER}"));
     }
     let part = upload.stage_part(body.as_reader()).await.map_s3_error()?;
-    let mut metadata = Metadata { system: body.verify_digests().await?, ..Metadata::default() };
-    metadata.system.extend(source_version.map(|version| (SOURCE_VERSION.into(), version.to_string())));
-    part.save(number as u32, &metadata).await.map_s3_error()?;
-    Ok(metadata.system)
+    Ok((part, body.verify_digests().await?))
+}
+
+async fn save_part(part: StagedPart, number: i32, system: Attributes) -> S3Result<()> {
+    part.save(number as u32, &Metadata { system, ..Metadata::default() }).await.map(drop).map_s3_error()
 }
 
 fn get_requested_parts(input: &CompleteMultipartUploadInput) -> S3Result<&[CompletedPart]> {

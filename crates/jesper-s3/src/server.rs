@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::body::Incoming;
+use futures::FutureExt;
 use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -24,10 +24,13 @@ use crate::binary_keys::replace_binary_key;
 use crate::buckets::BucketNames;
 use crate::copy_source::EscapingRoute;
 use crate::gateway::Gateway;
+use crate::keep_alive::keep_request_alive;
 use crate::xml_body::record_xml_body;
 
 /// A further connection replaces the oldest idle one, or is refused.
-const MAX_CONNECTIONS: u32 = 1024;
+const MAX_CONNECTIONS: u64 = 1024;
+/// The connections to the pool can take half of the open files, and refused connections need some too.
+const OPEN_FILES_PER_CONNECTION: u64 = 3;
 /// The time in which a connection that is asked to close does so if it is idle.
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(2);
 const MAX_EVICTION_ATTEMPTS: usize = 64;
@@ -57,7 +60,9 @@ pub async fn serve_requests(
 ) {
     let secret_key = Arc::<str>::from(&*credentials.secret_key);
     let service = build_service(client, credentials);
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
+    let max_open_files = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
+    let max_connections = MAX_CONNECTIONS.min(max_open_files / OPEN_FILES_PER_CONNECTION) as u32;
+    let permits = Arc::new(Semaphore::new(max_connections as usize));
     let (eviction, cancellation) = (Arc::new(Notify::new()), CancellationToken::new());
     let mut shutdown = std::pin::pin!(shutdown);
     loop {
@@ -66,7 +71,7 @@ pub async fn serve_requests(
             () = &mut shutdown => break,
         };
         let Some(permit) = acquire_permit(&permits, &eviction).await else {
-            tokio::spawn(timeout(LINGER_TIMEOUT, refuse_connection(socket)));
+            tokio::spawn(timeout(LINGER_TIMEOUT, refuse_connection(socket, max_connections)));
             continue;
         };
         let (service, secret_key) = (service.clone(), secret_key.clone());
@@ -77,7 +82,10 @@ pub async fn serve_requests(
                 TokioIo::new(socket),
                 service_fn(move |mut request| {
                     replace_binary_key(&mut request, &secret_key);
-                    handle_request(service.clone(), request)
+                    let service = service.clone();
+                    keep_request_alive(record_xml_body(request), |request| {
+                        handle_request(service, request).boxed()
+                    })
                 }),
             );
         let (eviction, cancellation) = (eviction.clone(), cancellation.clone());
@@ -99,7 +107,7 @@ pub async fn serve_requests(
     }
     drop(listener);
     cancellation.cancel();
-    if timeout(SHUTDOWN_TIMEOUT, permits.acquire_many(MAX_CONNECTIONS)).await.is_err() {
+    if timeout(SHUTDOWN_TIMEOUT, permits.acquire_many(max_connections)).await.is_err() {
         tracing::warn!("requests were still in flight after the shutdown timeout of {SHUTDOWN_TIMEOUT:?}");
     }
 }
@@ -137,8 +145,8 @@ async fn acquire_permit(permits: &Arc<Semaphore>, eviction: &Notify) -> Option<O
     None
 }
 
-async fn refuse_connection(mut socket: TcpStream) -> std::io::Result<u64> {
-    let message = format!("all {MAX_CONNECTIONS} connections of the gateway are busy");
+async fn refuse_connection(mut socket: TcpStream, max_connections: u32) -> std::io::Result<u64> {
+    let message = format!("all {max_connections} connections of the gateway are busy");
     tracing::warn!("refused a connection: {message}");
     let body = format!("<Error><Code>SlowDown</Code><Message>{message}</Message></Error>");
     let head =
@@ -164,14 +172,11 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
     socket.set_nodelay(true)
 }
 
-async fn handle_request(
-    service: S3Service,
-    request: HttpRequest<Incoming>,
-) -> Result<HttpResponse, HttpError> {
+async fn handle_request(service: S3Service, request: HttpRequest) -> Result<HttpResponse, HttpError> {
     let expects_continue = request.headers().contains_key(EXPECT);
     let is_empty = request.headers().get(CONTENT_LENGTH).is_some_and(|length| length == "0");
     let (method, uri) = (request.method().clone(), request.uri().clone());
-    let mut response = service.call(record_xml_body(request)).await?;
+    let mut response = service.call(request).await?;
     tracing::debug!(%method, path = uri.path(), status = response.status().as_u16());
     // botocore misreads the next response on a connection that sent no `100 Continue`.
     if expects_continue && (is_empty || !response.status().is_success()) {

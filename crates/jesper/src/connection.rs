@@ -12,6 +12,8 @@ impl Context {
     pub fn connect(&self) -> Result<Client> {
         let mut config = self.load_config()?;
         config.timeout = self.timeout.or(config.timeout);
+        // The client keeps as many connections as the limit allows, and also works with a low one.
+        let _ = rlimit::increase_nofile_limit(u64::MAX);
         Ok(Client::from_config(&config)?)
     }
 

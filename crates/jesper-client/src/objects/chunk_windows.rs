@@ -10,8 +10,14 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use super::{Client, MAX_CHUNKS_IN_FLIGHT};
 use crate::{Environment, RecordClient, Result};
 
-/// The chunks that all transfers of one client share, beyond the [`MAX_CHUNKS_IN_FLIGHT`] of each.
-pub(super) const SHARED_CHUNK_COUNT: usize = 64;
+/// The chunks that every transfer may hold, so that stalled transfers stop no other one.
+const OWN_CHUNK_COUNT: usize = 2;
+/// The further chunks that all transfers of one client share.
+const SHARED_CHUNK_COUNT: usize = 512;
+/// A transfer exceeds [`MAX_CHUNKS_IN_FLIGHT`] only while fewer shared chunks than this are in use.
+const MAX_FAST_CHUNK_COUNT: usize = 160;
+/// The most chunks of one transfer.
+pub(super) const MAX_TRANSFER_CHUNKS: usize = OWN_CHUNK_COUNT + MAX_FAST_CHUNK_COUNT;
 /// A transfer may hold as many chunks as it has finished within this time.
 const RATE_INTERVAL_US: u64 = 1_000_000;
 /// It fits in the send queue of one replica's connection.
@@ -23,7 +29,7 @@ pub(super) struct ChunkWindows {
     shard_windows: Mutex<HashMap<Option<ShardId>, Arc<Semaphore>>>,
 }
 
-/// The chunks of one upload or download. Only a transfer that is fast enough to need shared chunks takes them.
+/// The chunks of one upload or download. It exceeds [`MAX_CHUNKS_IN_FLIGHT`] only if it is fast enough to need more.
 pub(super) struct TransferWindow {
     records: RecordClient,
     shared_chunks: Arc<Semaphore>,
@@ -88,9 +94,11 @@ impl TransferWindow {
 impl TransferState {
     fn try_add_chunk(&mut self, now: Timestamp, shared_chunks: &Arc<Semaphore>) -> bool {
         while self.finish_times.pop_front_if(|time| *time + RATE_INTERVAL_US < now).is_some() {}
-        if self.chunk_count >= MAX_CHUNKS_IN_FLIGHT {
-            let is_fast = self.finish_times.len() > self.chunk_count - MAX_CHUNKS_IN_FLIGHT / 2;
-            let Some(permit) = is_fast.then(|| shared_chunks.clone().try_acquire_owned().ok()).flatten()
+        if self.chunk_count >= OWN_CHUNK_COUNT {
+            let may_grow = self.chunk_count < MAX_CHUNKS_IN_FLIGHT
+                || (self.finish_times.len() > self.chunk_count - MAX_CHUNKS_IN_FLIGHT / 2
+                    && SHARED_CHUNK_COUNT - shared_chunks.available_permits() < MAX_FAST_CHUNK_COUNT);
+            let Some(permit) = may_grow.then(|| shared_chunks.clone().try_acquire_owned().ok()).flatten()
             else {
                 return false;
             };
@@ -139,7 +147,7 @@ mod tests {
     }
 
     #[test]
-    fn only_fast_transfers_take_shared_chunks_and_together_stay_within_the_limit() {
+    fn only_fast_transfers_grow_and_all_together_stay_within_the_limit() {
         let shared_chunks = Arc::new(Semaphore::new(SHARED_CHUNK_COUNT));
         let run_transfer = |chunk_interval_us: u64| {
             let mut state = TransferState::default();
@@ -150,8 +158,12 @@ mod tests {
             state
         };
         let states = [200_000, 25_000, 1000, 1000].map(run_transfer);
-        assert_eq!(states.each_ref().map(|state| state.chunk_count), [16, 49, 47, 16]);
-        drop(states);
+        assert_eq!(states.each_ref().map(|state| state.chunk_count), [16, 49, 101, 16]);
+        let further_states = [200_000; 100].map(run_transfer);
+        let chunk_counts = states.iter().chain(&further_states).map(|state| state.chunk_count);
+        assert_eq!(chunk_counts.clone().min(), Some(OWN_CHUNK_COUNT));
+        assert_eq!(chunk_counts.sum::<usize>(), SHARED_CHUNK_COUNT + 104 * OWN_CHUNK_COUNT);
+        drop((states, further_states));
         assert_eq!(shared_chunks.available_permits(), SHARED_CHUNK_COUNT);
     }
 }

@@ -11,10 +11,10 @@ use jesper_types::Key;
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::chunk_windows::SHARED_CHUNK_COUNT;
+use super::chunk_windows::MAX_TRANSFER_CHUNKS;
 use super::cipher::Purpose;
 use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
-use super::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, ObjectError, ObjectInfo, ObjectResult};
+use super::{CHUNK_BYTES, Client, ObjectError, ObjectInfo, ObjectResult};
 use crate::{Consistency, PutOptions, ReadOptions, StagedValue};
 
 /// One proved version of an object. A large value's chunks are fetched when it is read.
@@ -117,7 +117,7 @@ impl Object {
                 let chunk = async move { ObjectResult::Ok((task.await.map_err(io::Error::from)??, permit)) };
                 Ok(Some((chunk, (object, cursor, window))))
             });
-        tasks.try_buffered(MAX_CHUNKS_IN_FLIGHT + SHARED_CHUNK_COUNT).map_ok(|(chunk, _permit)| chunk).boxed()
+        tasks.try_buffered(MAX_TRANSFER_CHUNKS).map_ok(|(chunk, _permit)| chunk).boxed()
     }
 
     pub(super) fn open_manifest(&self, range: Range<u64>) -> ObjectResult<ManifestCursor> {

@@ -18,7 +18,7 @@ use jesper_types::{
     ConfigError, FileFormat, FileMode, Hash, PoolId, ShardId, Succession, decode, hash_object,
 };
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use super::watermark::{Comparison, Watermark, compare_heads};
 use crate::{Error, Result};
@@ -27,12 +27,18 @@ const CHECKSUM_DOMAIN: &str = "jesper.client-state";
 /// Version 1 has no header.
 const STATE_FORMAT: FileFormat = FileFormat { magic: b"jesper-watermark", version: 2 };
 const MAX_CONCURRENT_WRITES: usize = 16;
+/// The holder of a lock has up to three files open, and the connections can take half of the limit on open files.
+const OPEN_FILES_PER_LOCK: u64 = 16;
+const MAX_LOCK_COUNT: u64 = 4096;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct StateDirectory {
     path: PathBuf,
     queues: Mutex<HashMap<ShardId, Arc<WriteQueue>>>,
+    lock_permits: Semaphore,
 }
+
+type ShardLock<'a> = (File, SemaphorePermit<'a>);
 
 /// Lets the concurrent operations of one process on one shard share an fsync.
 #[derive(Default)]
@@ -57,7 +63,8 @@ impl StateDirectory {
             .map_err(|error| create_error(root, error))?
             .join(format!("watermarks-{pool}"));
         jesper_types::create_directory(&path).map_err(|error| create_error(&path, error))?;
-        Ok(Self { path, queues: Mutex::default() })
+        let lock_count = (jesper_net::get_max_open_files() / OPEN_FILES_PER_LOCK).clamp(1, MAX_LOCK_COUNT);
+        Ok(Self { path, queues: Mutex::default(), lock_permits: Semaphore::new(lock_count as usize) })
     }
 
     /// Returns the watermark of the first shard in `lineage_ids` that has one.
@@ -161,10 +168,10 @@ impl StateDirectory {
     }
 
     /// Writes the missing files concurrently, so that their fsyncs overlap. An existing one is durable once its lock is free.
-    fn store_lineage(
+    fn store_lineage<'a>(
         &self,
         lineage: &[Arc<Succession>],
-        lock_shard: &(impl Fn(&ShardId) -> Result<File> + Sync),
+        lock_shard: &(impl Fn(&ShardId) -> Result<ShardLock<'a>> + Sync),
     ) -> Result<()> {
         let get_path = |succession: &Succession| self.get_path(&succession.parent(), "seal");
         let store_succession = |succession: &Succession| {
@@ -186,13 +193,16 @@ impl StateDirectory {
         })
     }
 
-    fn lock_shard(&self, shard: &ShardId, started_at: Instant, timeout: Duration) -> Result<File> {
+    fn lock_shard(&self, shard: &ShardId, started_at: Instant, timeout: Duration) -> Result<ShardLock<'_>> {
         let path = self.get_path(shard, "lock");
-        let file = File::create(&path).map_err(|error| create_error(&path, error))?;
         loop {
+            let permit =
+                futures::executor::block_on(self.lock_permits.acquire()).expect("it is never closed");
+            let file = File::create(&path).map_err(|error| create_error(&path, error))?;
             let error = match file.try_lock() {
-                Ok(()) => return Ok(file),
+                Ok(()) => return Ok((file, permit)),
                 Err(TryLockError::WouldBlock) if started_at.elapsed() < timeout => {
+                    drop((file, permit));
                     std::thread::sleep(LOCK_POLL_INTERVAL);
                     continue;
                 }
