@@ -255,7 +255,7 @@ mod tests {
         let create_keys = |index: usize| {
             let name = hash_index(index)[..1 + index % 4].replace('a', "\u{ff}").replace('b', "Z");
             let files = (0..index * index % 90).map(|file| format!("{name}/{file}"));
-            Vec::from_iter(files.chain((index % 3 == 0).then(|| name.clone())))
+            Vec::from_iter(files.chain(index.is_multiple_of(3).then(|| name.clone())))
         };
         for limit in [1, 2, 17, 1000] {
             check_listing((0..1500).flat_map(create_keys), limit).await;
