@@ -63,6 +63,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [site-caps](site-caps.md) | At most two members per site, relaxed by the weights at admission |
 | [gossip](gossip.md) | Neighbours on hash-ordered rings spread evidence and owners' sizes |
 | [background-cost](background-cost.md) | Gossip, probes and ticks only on demand halve an idle node's cost; a new fork causes no query |
+| [namespace-grants](namespace-grants.md) | A grant to another lab is a user without permissions, so it inherits every rule of a revocation |
 | [amendments](amendments.md) | One signed certificate holds all changeable settings; the lease period must not follow it |
 
 ## Quotas and overload

@@ -23,6 +23,7 @@ impl LabDirectory {
     /// Applies every known revocation to the node list, and returns the key ring for that list.
     pub(crate) fn build_key_ring(&mut self) -> Result<Option<KeyRing>, AdminError> {
         let root_keys = Vec::from_iter(self.list_root_keys().cloned());
+        let first_keys = self.get_data_keys();
         let entry = self.membership.as_ref().and_then(|membership| membership.get_lab(&self.id()));
         let published_rings = entry.iter().flat_map(|entry| entry.key_rings.iter());
         let rings = self.file.iter().flat_map(|file| &file.key_ring).chain(published_rings);
@@ -47,15 +48,17 @@ impl LabDirectory {
         }
         // A second ring can have gone to keys that only a replaced list holds.
         let starts_generation = !self.revoked_user_names.is_empty()
-            || entry.is_some_and(|entry| entry.key_rings.iter().count() > 1);
-        Ok(KeyRing::build(
-            list,
-            revoked_keys,
-            &previous,
-            &self.recovered_generations,
-            &root_keys,
-            starts_generation,
-        )?)
+            || entry.is_some_and(|entry| entry.key_rings.iter().count() > 1)
+            || self.membership.as_ref().is_some_and(|membership| {
+                previous.iter().any(|ring| ring.has_former_recipient(list, membership))
+            });
+        let recovered = &self.recovered_generations;
+        let mut ring =
+            KeyRing::build(list, revoked_keys, &previous, recovered, &root_keys, starts_generation)?;
+        if let (Some(ring), Some(membership)) = (&mut ring, &self.membership) {
+            ring.add_namespace_grants(list, membership, &first_keys, &root_keys)?;
+        }
+        Ok(ring)
     }
 }
 

@@ -37,7 +37,7 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOCK_WARNING_DELAY: Duration = Duration::from_secs(2);
 /// A script can queue many commands, each of which waits for an unreachable node.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
-const ROOT_FILE_NAME: &str = "root.toml";
+pub const ROOT_FILE_NAME: &str = "root.toml";
 const LAB_FILE_NAME: &str = "lab.toml";
 
 pub struct LabDirectory {

@@ -6,6 +6,7 @@ mod error;
 mod key_rotation;
 mod lab_directory;
 mod lab_members;
+mod namespace_grants;
 mod node_config;
 mod old_lab_files;
 mod pending_files;
@@ -19,7 +20,7 @@ pub use dev::{
     find_free_loopback_ports,
 };
 pub use error::AdminError;
-pub use lab_directory::{ADMIN_USER_NAME, LabDirectory};
+pub use lab_directory::{ADMIN_USER_NAME, LabDirectory, ROOT_FILE_NAME};
 pub use lab_members::NodeOptions;
 pub use node_config::NodeConfig;
 pub use public_files::{CertificateFile, LabFile, PublicFile, found_pool};

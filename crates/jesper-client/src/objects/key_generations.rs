@@ -3,27 +3,53 @@
 use std::collections::HashMap;
 
 use jesper_types::wire::Refusal;
-use jesper_types::{AccessError, DataKey, GenerationId, Salt, create_salt, get_salt_generation};
+use jesper_types::{
+    AccessError, DataKey, GenerationId, LabId, NamespaceGrant, Salt, create_salt, get_salt_generation,
+};
 
 use super::{Client, ObjectError, ObjectResult, Visibility};
 use crate::{Environment, Error, NodeOutcome, WriteOptions};
 
 const KEY_RING_RETRY_INTERVAL_US: u64 = 100_000;
 
-/// The namespace keys that a client has decrypted from its lab's key ring.
-pub(super) type NamespaceKeyCache = parking_lot::RwLock<HashMap<GenerationId, HashMap<String, DataKey>>>;
+/// The namespace keys that a client has decrypted from key rings, by owner and generation.
+pub(super) type NamespaceKeyCache =
+    parking_lot::RwLock<HashMap<(LabId, Option<GenerationId>), HashMap<String, DataKey>>>;
 
 impl Client {
-    /// Returns the key of `namespace` in the generation that `salt` names.
+    /// Returns the key of this lab's `namespace` in the generation that `salt` names.
     pub(super) fn find_namespace_key(&self, namespace: &str, salt: &Salt) -> Option<DataKey> {
-        let Some(id) = get_salt_generation(salt) else { return self.data_keys.get_namespace_key(namespace) };
-        if let Some(key) = self.namespace_keys.read().get(&id).and_then(|keys| keys.get(namespace)) {
+        self.find_generation_key(self.lab(), namespace, get_salt_generation(salt))
+    }
+
+    /// `None` selects the first data key. Another `owner` must have granted `namespace` to this lab.
+    pub(super) fn find_generation_key(
+        &self,
+        owner: LabId,
+        namespace: &str,
+        generation: Option<GenerationId>,
+    ) -> Option<DataKey> {
+        if owner == self.lab() && generation.is_none() {
+            return self.data_keys.get_namespace_key(namespace);
+        }
+        if let Some(key) =
+            self.namespace_keys.read().get(&(owner, generation)).and_then(|keys| keys.get(namespace))
+        {
             return Some(key.clone());
         }
         let (membership, secret_key) = (self.records.get_membership(), self.secret_key.as_ref()?);
-        let key =
-            membership.get_lab(&self.lab())?.key_rings.decrypt_namespace_key(id, namespace, secret_key)?;
-        self.namespace_keys.write().entry(id).or_default().insert(namespace.into(), key.clone());
+        let rings = &membership.get_lab(&owner)?.key_rings;
+        let key = if owner == self.lab() {
+            rings.decrypt_namespace_key(generation?, namespace, secret_key)?
+        } else {
+            let grant = NamespaceGrant { namespace: namespace.into(), lab: self.lab() };
+            rings.decrypt_granted_key(generation, &grant, secret_key)?
+        };
+        self.namespace_keys
+            .write()
+            .entry((owner, generation))
+            .or_default()
+            .insert(namespace.into(), key.clone());
         Some(key)
     }
 

@@ -251,18 +251,16 @@ impl Client {
 
     /// Returns the size and metadata in a `header` that the caller took from a verified page of `owner`.
     pub fn describe_header(&self, owner: LabId, header: RecordHeader) -> ObjectInfo {
-        if owner != self.lab() {
-            return ObjectInfo::from_header(owner, header, |_, _| None);
-        }
         let info = ObjectInfo::from_header(owner, header, |key, salt| {
-            self.create_cipher(key, Some(salt)).ok()?.record_key
+            let generation = jesper_types::get_salt_generation(salt);
+            Some(derive_record_key(&self.find_generation_key(owner, key.namespace(), generation)?, key, salt))
         });
         if info.cipher.is_some() {
             return info;
         }
         // A random salt of release 0.1.0 can start like one that names a generation. The key commitment decides.
         ObjectInfo::from_header(owner, info.header, |key, salt| {
-            Some(derive_record_key(&self.data_keys.get_namespace_key(key.namespace())?, key, salt))
+            Some(derive_record_key(&self.find_generation_key(owner, key.namespace(), None)?, key, salt))
         })
     }
 

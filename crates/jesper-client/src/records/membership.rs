@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{Either, select, select_all};
 use jesper_types::{
-    LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, Membership, MembershipUpdate, NodeId, PublicKey, QUORUM_SIZE,
-    RecordHeader, RecordSalt, Succession, Timestamp, get_salt_generation, hash_object,
+    LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, Membership, MembershipUpdate, NamespaceGrant, NodeId, PublicKey,
+    QUORUM_SIZE, RecordHeader, RecordSalt, Succession, Timestamp, get_salt_generation, hash_object,
     wire::{Refusal, Request, Response},
 };
 
@@ -24,6 +25,7 @@ pub(super) const CONFIRMING_LAB_COUNT: usize = 3;
 pub(super) const MIN_CONFIRMING_LAB_COUNT: usize = 2;
 /// While too few labs respond, the number of further nodes asked per interval doubles up to this.
 const MAX_HEDGED_CALLS: usize = 96;
+const GRANT_CHECK_INTERVAL_US: u64 = 1_000_000;
 const OVERLOAD_RETRY_INTERVAL_US: u64 = 100_000;
 
 /// The latest response of each lab to a membership request.
@@ -189,22 +191,41 @@ impl<E: Environment> RecordClient<E> {
     pub(super) async fn fetch_missing_key_ring(&self, page: &ProvedPage) -> Result<()> {
         if self.lacks_key_ring(page.owner(), page.records.iter().map(|record| &record.header)) {
             Box::pin(self.refresh_membership()).await?;
+            self.shared
+                .next_grant_check_time
+                .store(self.environment().get_time() + GRANT_CHECK_INTERVAL_US, Relaxed);
         }
         Ok(())
     }
 
-    /// Returns whether `owner` is this client's lab, and one of its `headers` names an unknown key generation.
+    /// Returns whether a newer key ring of `owner` may let this client decrypt one of `headers`.
     pub(crate) fn lacks_key_ring<'a>(
         &self,
         owner: LabId,
         headers: impl IntoIterator<Item = &'a RecordHeader>,
     ) -> bool {
-        let salts = headers.into_iter().filter_map(|header| RecordSalt::find(&header.key, &header.metadata));
-        let mut generations = salts.filter_map(|record_salt| get_salt_generation(&record_salt.salt));
-        let is_known = |id| {
-            self.get_membership().get_lab(&self.lab()).is_some_and(|lab| lab.key_rings.has_generation(id))
+        let find_generation = |header: &'a RecordHeader| {
+            let salt = RecordSalt::find(&header.key, &header.metadata)?.salt;
+            Some((header.key.namespace(), get_salt_generation(&salt)))
         };
-        owner == self.lab() && !generations.all(is_known)
+        let mut generations = Vec::from_iter(headers.into_iter().filter_map(find_generation));
+        let is_listing = generations.len() > 1;
+        generations.dedup();
+        generations.into_iter().any(|(namespace, generation)| {
+            let membership = self.get_membership();
+            let Some(rings) = membership.get_lab(&owner).map(|lab| &lab.key_rings) else { return false };
+            let is_unknown = generation.is_some_and(|id| !rings.has_generation(id));
+            if owner == self.lab() {
+                return is_unknown;
+            }
+            // Only users have a config and receive grants. A node gets the key of each input with its task.
+            let Some(config) = self.shared.config.get() else { return false };
+            let grant = NamespaceGrant { namespace: namespace.into(), lab: self.lab() };
+            if rings.iter().any(|ring| ring.has_grant_recipient(&grant, &config.secret_key.public_key())) {
+                return is_unknown;
+            }
+            !is_listing || self.environment().get_time() >= self.shared.next_grant_check_time.load(Relaxed)
+        })
     }
 
     /// Verifies a seal from the state directory. The process that stored it can have had a later membership, which

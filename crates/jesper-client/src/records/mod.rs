@@ -83,6 +83,8 @@ struct Shared<E: Environment> {
     route_refresh: route_refresh::RouteRefresh<E>,
     /// Locates the cache of membership updates.
     config: OnceLock<ClientConfig>,
+    /// Until then, a listing of another lab's private records fetches no key ring in search of a grant.
+    next_grant_check_time: std::sync::atomic::AtomicU64,
 }
 
 impl<E: Environment> RecordClient<E> {
@@ -173,7 +175,15 @@ impl<E: Environment> RecordClient<E> {
     fn from_view(environment: E, lab: LabId, view: Arc<PoolView>) -> Self {
         let (retry_budget, config) = Default::default();
         let route_refresh = route_refresh::RouteRefresh::new();
-        let shared = Arc::new(Shared { environment, lab, view, route_refresh, retry_budget, config });
+        let shared = Arc::new(Shared {
+            environment,
+            lab,
+            view,
+            route_refresh,
+            retry_budget,
+            config,
+            next_grant_check_time: 0.into(),
+        });
         Self { shared, watermarks: Arc::default(), timeout: DEFAULT_TIMEOUT }
     }
 

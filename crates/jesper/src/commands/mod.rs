@@ -15,6 +15,7 @@ mod locate;
 mod ls;
 mod membership_lock;
 mod namespace;
+mod namespace_grants;
 mod node;
 mod node_drain;
 mod node_replace_disk;

@@ -1,4 +1,4 @@
-//! `jesper namespace`: creates, lists and deletes namespaces, and sets their retention periods.
+//! `jesper namespace`: creates, lists and deletes namespaces, sets their retention periods, and grants them to other labs.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use anyhow::Result;
 use jesper_client::{Namespace, Visibility};
 use serde::Serialize;
 
+use super::namespace_grants::{GrantArguments, grant_namespace, list_grants, revoke_namespace};
 use crate::context::{Context, block_on_io};
 use crate::rows::format_time;
 
@@ -17,11 +18,22 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    #[command(flatten)]
+    User(UserCommand),
+    /// Let one other lab read a private namespace, and run jobs on it. Requires your lab's root key
+    Grant(GrantArguments),
+    /// End a grant: that lab can decrypt nothing that is written afterwards
+    Revoke(GrantArguments),
+}
+
+/// The commands that need a client config.
+#[derive(clap::Subcommand)]
+enum UserCommand {
     /// Create a namespace in your lab
     Create {
         /// Up to 63 ASCII letters, digits, '-' and '_'
         name: String,
-        /// Let every pool member read it. The default encrypts it for your lab. This cannot be changed later
+        /// Let every pool member read it. The default encrypts values for your lab, but not key names. This cannot be changed later
         #[arg(long)]
         shared: bool,
         /// Remove a version this long after it is replaced or deleted, such as 30d. Requires the purge permission
@@ -42,6 +54,8 @@ enum Command {
     },
     /// Delete a namespace that has no live key
     Delete { name: String },
+    /// List the labs to which a namespace of your lab is granted
+    Grants { name: String },
 }
 
 #[derive(Clone, Copy)]
@@ -56,40 +70,47 @@ struct NamespaceRow {
 }
 
 pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
-    block_on_io(async {
-        let client = context.connect()?;
-        let namespace = match command {
-            Command::Create { name, shared, retention } => {
-                let visibility = if shared { Visibility::Shared } else { Visibility::Private };
-                match retention {
-                    Some(Retention(period)) => {
-                        client.create_namespace_with_retention(&name, visibility, period).await?
-                    }
-                    None => client.create_namespace(&name, visibility).await?,
+    match command {
+        Command::User(command) => block_on_io(run_user_command(command, context)),
+        Command::Grant(arguments) => block_on_io(grant_namespace(arguments, context)),
+        Command::Revoke(arguments) => block_on_io(revoke_namespace(arguments, context)),
+    }
+}
+
+async fn run_user_command(command: UserCommand, context: &Context) -> Result<()> {
+    let client = context.connect()?;
+    let namespace = match command {
+        UserCommand::Create { name, shared, retention } => {
+            let visibility = if shared { Visibility::Shared } else { Visibility::Private };
+            match retention {
+                Some(Retention(period)) => {
+                    client.create_namespace_with_retention(&name, visibility, period).await?
                 }
+                None => client.create_namespace(&name, visibility).await?,
             }
-            Command::Retention { name, period } => client.set_retention(&name, period.0).await?,
-            Command::List { owner } => {
-                let owner = crate::connection::resolve_owner(&client, owner.as_deref()).await?;
-                let rows =
-                    Vec::from_iter(client.list_namespaces(owner).await?.into_iter().map(NamespaceRow::from));
-                return context.print_list(&rows, ["NAME", "VISIBILITY", "RETENTION", "CREATED"], |row| {
-                    [&row.name, &row.visibility, &row.retention, &row.created].map(String::clone)
-                });
-            }
-            Command::Delete { name } => {
-                client.delete_namespace(&name).await?;
-                return context
-                    .print_result(&serde_json::json!({ "name": name }), format!("deleted namespace {name}"));
-            }
-        };
-        let row = NamespaceRow::from(namespace);
-        let lab = client.records().get_membership().get_lab_name(&client.lab());
-        context.print_result(
-            &row,
-            format!("namespace {lab}:{} is {} (retention: {})", row.name, row.visibility, row.retention),
-        )
-    })
+        }
+        UserCommand::Retention { name, period } => client.set_retention(&name, period.0).await?,
+        UserCommand::List { owner } => {
+            let owner = crate::connection::resolve_owner(&client, owner.as_deref()).await?;
+            let rows =
+                Vec::from_iter(client.list_namespaces(owner).await?.into_iter().map(NamespaceRow::from));
+            return context.print_list(&rows, ["NAME", "VISIBILITY", "RETENTION", "CREATED"], |row| {
+                [&row.name, &row.visibility, &row.retention, &row.created].map(String::clone)
+            });
+        }
+        UserCommand::Grants { name } => return list_grants(&name, &client, context).await,
+        UserCommand::Delete { name } => {
+            client.delete_namespace(&name).await?;
+            return context
+                .print_result(&serde_json::json!({ "name": name }), format!("deleted namespace {name}"));
+        }
+    };
+    let row = NamespaceRow::from(namespace);
+    let lab = client.records().get_membership().get_lab_name(&client.lab());
+    context.print_result(
+        &row,
+        format!("namespace {lab}:{} is {} (retention: {})", row.name, row.visibility, row.retention),
+    )
 }
 
 impl From<Namespace> for NamespaceRow {

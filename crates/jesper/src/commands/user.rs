@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use jesper_types::{Key, Permission, Scope, SecretKey};
+use jesper_types::{Key, NamespaceGrant, Permission, Scope, SecretKey};
 use serde_json::json;
 use strum::VariantNames;
 
@@ -84,6 +84,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                         eprintln!("warning: lab.toml has an unpublished change; --offline lists its users");
                     }
                 }
+                users.retain(|user| NamespaceGrant::from_user(user).is_none());
                 context.print_list(&users, ["USER", "PERMISSIONS", "NAMESPACES"], |user| {
                     let namespaces = user.scope.namespaces.as_ref().map_or("all".into(), join_names);
                     [user.name.clone(), join_names(&user.scope.permissions), namespaces]
@@ -116,7 +117,7 @@ async fn issue_user(session: &mut LabSession<'_>, name: &str, scope: Scope) -> R
     session.commit_list(json!({ "user": name, "config": config_path }), text).await
 }
 
-fn parse_namespace(name: &str) -> Result<String> {
+pub(super) fn parse_namespace(name: &str) -> Result<String> {
     anyhow::ensure!(!name.starts_with('_'), "namespaces that start with '_' are reserved");
     Key::new(name, [])?;
     Ok(name.into())

@@ -1,5 +1,6 @@
 //! Data keys after a revocation, and changes from outdated lab directories.
 
+mod grants;
 mod reservations;
 
 use std::fs;

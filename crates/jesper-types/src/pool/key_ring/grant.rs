@@ -18,11 +18,12 @@ const NONCE: [u8; NONCE_LEN] = [0; NONCE_LEN];
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Grant {
-    /// `None` for the lab data keys.
-    namespace: Option<String>,
+    /// `None` for the lab data keys. For another lab, it is the label of a [`super::NamespaceGrant`].
+    pub(super) namespace: Option<String>,
     ephemeral_key: [u8; 32],
     encrypted_grant_keys: BTreeMap<PublicKey, Vec<u8>>,
     /// One data key for each generation of the ring. The grant of a namespace can omit the oldest ones.
+    /// That for another lab starts with the first data key.
     encrypted_data_keys: Vec<u8>,
 }
 
@@ -46,7 +47,9 @@ impl Grant {
         let build_grant = |(namespace, mut keys): (Option<&String>, BTreeSet<_>)| {
             keys.retain(|key| !revoked_keys.contains_key(key));
             let first_index = if namespace.is_some() { omitted_count } else { 0 };
-            Self::build(namespace, &keys, &lab_keys[first_index..])
+            let restrict_key =
+                |key: &DataKey| namespace.map_or_else(|| key.clone(), |name| key.derive_namespace_key(name));
+            Self::build(namespace.cloned(), &keys, lab_keys[first_index..].iter().map(restrict_key).collect())
         };
         recipients.into_iter().map(build_grant).collect()
     }
@@ -74,6 +77,11 @@ impl Grant {
         if self.namespace.as_ref().is_some_and(|name| name != namespace) {
             return None;
         }
+        let key = self.decrypt_data_key(reverse_index, recipient)?;
+        Some(if self.namespace.is_some() { key } else { key.derive_namespace_key(namespace) })
+    }
+
+    pub(super) fn decrypt_data_key(&self, reverse_index: usize, recipient: &SecretKey) -> Option<DataKey> {
         let encrypted_grant_key = self.encrypted_grant_keys.get(&recipient.public_key())?;
         // The first half of this hash is the secret scalar of an Ed25519 key.
         let scalar = *Sha512::digest(recipient.seed()).first_chunk()?;
@@ -82,11 +90,14 @@ impl Grant {
         let grant_key = decrypt_message(&wrapping_key, encrypted_grant_key)?.try_into().ok()?;
         let data_keys: Vec<DataKey> =
             decode(&decrypt_message(&grant_key, &self.encrypted_data_keys)?).ok()?;
-        let key = data_keys.into_iter().nth_back(reverse_index)?;
-        Some(if self.namespace.is_some() { key } else { key.derive_namespace_key(namespace) })
+        data_keys.into_iter().nth_back(reverse_index)
     }
 
-    fn build(namespace: Option<&String>, recipients: &BTreeSet<PublicKey>, lab_keys: &[DataKey]) -> Self {
+    pub(super) fn build(
+        namespace: Option<String>,
+        recipients: &BTreeSet<PublicKey>,
+        data_keys: Vec<DataKey>,
+    ) -> Self {
         let (ephemeral_scalar, grant_key): ([u8; 32], [u8; 32]) = rand::random();
         let ephemeral_key = MontgomeryPoint::mul_base_clamped(ephemeral_scalar).0;
         let encrypt_grant_key = |recipient: &PublicKey| {
@@ -96,16 +107,11 @@ impl Grant {
             let wrapping_key = derive_wrapping_key(shared_secret, &ephemeral_key, recipient);
             Some((*recipient, encrypt_message(&wrapping_key, grant_key.to_vec())))
         };
-        let restrict_key =
-            |key: &DataKey| namespace.map_or_else(|| key.clone(), |name| key.derive_namespace_key(name));
         Self {
-            namespace: namespace.cloned(),
+            namespace,
             ephemeral_key,
             encrypted_grant_keys: recipients.iter().filter_map(encrypt_grant_key).collect(),
-            encrypted_data_keys: encrypt_message(
-                &grant_key,
-                encode(&Vec::from_iter(lab_keys.iter().map(restrict_key))),
-            ),
+            encrypted_data_keys: encrypt_message(&grant_key, encode(&data_keys)),
         }
     }
 }

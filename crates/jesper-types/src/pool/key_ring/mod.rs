@@ -1,9 +1,11 @@
 //! A lab's signed key ring: its revoked keys, and its data keys encrypted for all other nodes and users.
 //!
 //! Each revocation, retirement and root key rotation starts a generation of data keys. The first data keys belong
-//! to no generation and are in the config files, so a lab has no key ring until one of these happens.
+//! to no generation and are in the config files, so a lab has no key ring until one of these happens, or it
+//! grants a namespace to another lab.
 
 mod grant;
+mod namespace_grant;
 mod removed_users;
 mod salt;
 #[cfg(test)]
@@ -13,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use namespace_grant::NamespaceGrant;
 pub use salt::*;
 
 use self::grant::{DATA_KEY_BYTES, Grant};
@@ -70,7 +73,13 @@ impl KeyRing {
         root_keys: &[SecretKey],
         starts_generation: bool,
     ) -> Result<Option<Self>, MembershipError> {
-        if revoked_keys.is_empty() && list.rotations.is_empty() {
+        // A ring can have been published without the list that has its grant.
+        let has_ring = previous.iter().any(|ring| ring.root_key == list.get_root_key());
+        if revoked_keys.is_empty()
+            && list.rotations.is_empty()
+            && list.list_grants().next().is_none()
+            && !has_ring
+        {
             return Ok(None);
         }
         let (root_key, root_index) = (list.get_root_key(), list.rotations.len() as u8);
@@ -99,13 +108,7 @@ impl KeyRing {
         generations.retain(|generation| *generation != current);
         generations.push(current);
 
-        let derive_keys = |generation: &Generation| {
-            let public_key = list.list_root_keys().nth(generation.root_index.into());
-            let secret_key = root_keys.iter().find(|key| Some(key.public_key()) == public_key)?;
-            Some(DataKeys::derive_generation_key(secret_key.seed(), &generation.id))
-        };
-        let lab_keys: Option<Vec<_>> = generations.iter().map(derive_keys).collect();
-        let lab_keys = lab_keys.ok_or(MembershipError::InvalidKeyRing("an earlier root key is missing"))?;
+        let lab_keys = derive_lab_keys(&generations, list, root_keys)?;
         let grants = Grant::build_all(list, &revoked_keys, &lab_keys, 0);
         let (lab, precedence) = (list.compute_lab_id(), list.get_precedence());
         let mut ring = Self { lab, root_key, precedence, revoked_keys, generations, grants };
@@ -139,6 +142,11 @@ impl KeyRing {
             && other.revoked_keys.keys().all(|key| self.revoked_keys.contains_key(key))
     }
 
+    /// Returns 0 for the last generation.
+    fn find_reverse_index(&self, id: GenerationId) -> Option<usize> {
+        self.generations.iter().rev().position(|generation| generation.id == id)
+    }
+
     fn validate(&self) -> Result<(), MembershipError> {
         if self.generations.is_empty() {
             return Err(MembershipError::InvalidKeyRing("it has no generation"));
@@ -146,6 +154,20 @@ impl KeyRing {
         let byte_count = borsh::object_length(self).unwrap_or(usize::MAX);
         MembershipError::check_list_sizes(&[("bytes in its key ring", byte_count, MAX_KEY_RING_BYTES)])
     }
+}
+
+fn derive_lab_keys(
+    generations: &[Generation],
+    list: &NodeList,
+    root_keys: &[SecretKey],
+) -> Result<Vec<DataKey>, MembershipError> {
+    let derive_key = |generation: &Generation| {
+        let public_key = list.list_root_keys().nth(generation.root_index.into());
+        let secret_key = root_keys.iter().find(|key| Some(key.public_key()) == public_key)?;
+        Some(DataKeys::derive_generation_key(secret_key.seed(), &generation.id))
+    };
+    let lab_keys: Option<Vec<_>> = generations.iter().map(derive_key).collect();
+    lab_keys.ok_or(MembershipError::InvalidKeyRing("an earlier root key is missing"))
 }
 
 impl KeyRings {
@@ -177,7 +199,7 @@ impl KeyRings {
         recipient: &SecretKey,
     ) -> Option<DataKey> {
         self.iter().find_map(|ring| {
-            let index = ring.generations.iter().rev().position(|generation| generation.id == id)?;
+            let index = ring.find_reverse_index(id)?;
             ring.grants.iter().find_map(|grant| grant.decrypt_namespace_key(index, namespace, recipient))
         })
     }

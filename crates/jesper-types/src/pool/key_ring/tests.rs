@@ -67,6 +67,43 @@ fn divergent_rings_keep_both_revocations_and_select_no_generation_until_they_are
 }
 
 #[test]
+fn a_lab_with_many_users_takes_no_space_from_a_revocation_or_another_grant() {
+    let mut pool = create_pool();
+    let mut large_list = NodeList { version: 100, ..pool.labs[1].list.clone() };
+    large_list.users.extend((1..MAX_USERS_PER_LAB).map(|index| UserEntry {
+        name: format!("user-{index}"),
+        key: SecretKey::from_seed(hash_object("user", &index)).public_key(),
+        scope: Scope::new_unrestricted(),
+    }));
+    let update = MembershipUpdate::NodeList(pool.labs[1].root_key.sign(&pool.config.id, large_list).into());
+    pool.membership.apply_update(&update, &Verifier::new(pool.config.id)).unwrap();
+    let create_grant =
+        |index: usize| NamespaceGrant { namespace: index.to_string(), lab: pool.labs[1 + index / 7].id };
+    let grants = Vec::from_iter((0..8).map(create_grant));
+    pool.labs[0].list.users.extend(grants.iter().map(NamespaceGrant::create_user));
+
+    let (owner, first_keys) = (&pool.labs[0], DataKeys::derive_from_root(&[1; 32]));
+    let mut ring = sign_ring(&pool, &[&owner.user_key], &[]).payload.clone();
+    let root_keys = std::slice::from_ref(&owner.root_key);
+    ring.add_namespace_grants(&owner.list, &pool.membership, &first_keys, root_keys).unwrap();
+    assert!(grants.iter().any(|grant| ring.list_grant_recipients(grant).next().is_none()));
+    let list_without_grants = NodeList { users: Vec::new(), ..owner.list.clone() };
+    let has_former_recipient = |list| ring.has_former_recipient(list, &pool.membership);
+    assert_eq!([&owner.list, &list_without_grants].map(has_former_recipient), [false, true]);
+    let rings = apply_rings(&pool, &[&Arc::new(owner.root_key.sign(&pool.config.id, ring))]);
+    assert!(rings.is_revoked(&owner.user_key.public_key()));
+
+    let (id, reader) = (rings.get_current_generation().unwrap(), &pool.labs[2].user_key);
+    assert_eq!(rings.decrypt_granted_key(None, &grants[7], reader), first_keys.get_namespace_key("7"));
+    let expected = rings.decrypt_namespace_key(id.unwrap(), "7", &owner.node_keys[0]).unwrap();
+    assert_eq!(rings.decrypt_granted_key(id, &grants[7], reader), Some(expected));
+    for other in [&pool.labs[1].user_key, &pool.labs[2].node_keys[0], &pool.labs[3].user_key] {
+        assert_eq!(rings.decrypt_granted_key(id, &grants[7], other), None);
+    }
+    assert_eq!(rings.decrypt_namespace_key(id.unwrap(), "7", reader), None);
+}
+
+#[test]
 fn a_later_node_list_does_not_reinstate_a_revoked_key() {
     let mut pool = create_pool();
     let revocation = MembershipUpdate::KeyRing(sign_ring(&pool, &[&pool.labs[0].user_key], &[]));
