@@ -11,6 +11,7 @@ from jesper.errors import (
     ForkError,
     InvalidArgumentError,
     JesperError,
+    JobFailedError,
     NotFoundError,
     OutcomeUnknownError,
     PermissionDeniedError,
@@ -20,12 +21,24 @@ from jesper.errors import (
     VerificationError,
 )
 from jesper.files import ObjectReader, ObjectWriter
-from jesper.results import Directory, Export, Namespace, Proof, Restoration, SnapshotInfo
+from jesper.jobs import AsyncJob, Job, JobOptions
+from jesper.results import (
+    Directory,
+    Export,
+    JobResult,
+    JobStatus,
+    Namespace,
+    Proof,
+    Restoration,
+    SnapshotInfo,
+    TaskFailure,
+)
 from jesper.verification import verify_export, verify_proof
 from jesper.watch import AsyncWatch, Watch
 
 __all__ = [
     "AsyncClient",
+    "AsyncJob",
     "AsyncWatch",
     "Client",
     "ConfigError",
@@ -36,6 +49,11 @@ __all__ = [
     "ForkError",
     "InvalidArgumentError",
     "JesperError",
+    "Job",
+    "JobFailedError",
+    "JobOptions",
+    "JobResult",
+    "JobStatus",
     "Namespace",
     "NotFoundError",
     "Object",
@@ -51,6 +69,7 @@ __all__ = [
     "Restoration",
     "Saved",
     "SnapshotInfo",
+    "TaskFailure",
     "UnavailableError",
     "VerificationError",
     "Watch",

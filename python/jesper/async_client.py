@@ -3,7 +3,7 @@
 import builtins
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from datetime import datetime
-from typing import Literal, Self, overload
+from typing import Literal, Self, Unpack, overload
 
 from jesper._event_loop import run_operation
 from jesper._iterators import AsyncStreamIterator, AsyncValueIterator
@@ -12,7 +12,8 @@ from jesper._session import BaseClient, check_batch
 from jesper._types import BytesLike, FilePath, Readable
 from jesper.errors import JesperError, NotFoundError
 from jesper.files import iterate_pieces_async
-from jesper.results import Directory, Export, Namespace, Restoration, SnapshotInfo
+from jesper.jobs import AsyncJob, JobOptions, build_arguments, report_submission
+from jesper.results import Directory, Export, JobStatus, Namespace, Restoration, SnapshotInfo
 from jesper.watch import AsyncWatch
 
 
@@ -287,6 +288,19 @@ class AsyncClient(BaseClient):
     ) -> Export:
         """See `Client.export_snapshot`."""
         return await run_operation(self._session.export_snapshot(name, path, owner, include_keys))
+
+    async def submit_job(self, program: FilePath | None = None, **options: Unpack[JobOptions]) -> AsyncJob:
+        """See `Client.submit_job`."""
+        submission = await run_operation(self._session.jobs.submit_job(build_arguments(program, options)))
+        return AsyncJob(self, report_submission(submission))
+
+    async def get_job(self, reference: str) -> AsyncJob:
+        """See `Client.get_job`."""
+        return AsyncJob(self, await run_operation(self._session.jobs.resolve_job(reference)))
+
+    async def list_jobs(self) -> builtins.list[JobStatus]:
+        """See `Client.list_jobs`."""
+        return await run_operation(self._session.jobs.list_jobs())
 
     async def close(self) -> None:
         """Refuses new calls. The connections close when all running calls, iterators and files have ended."""

@@ -3,7 +3,7 @@
 import builtins
 from collections.abc import Iterable, Iterator
 from datetime import datetime
-from typing import Literal, overload
+from typing import Literal, Unpack, overload
 
 from jesper._iterators import StreamIterator, ValueIterator
 from jesper._native import Object, ObjectInfo, ReadInfo, Saved
@@ -11,7 +11,8 @@ from jesper._session import BaseClient, check_batch
 from jesper._types import BytesLike, FilePath, Readable
 from jesper.errors import JesperError, NotFoundError
 from jesper.files import ObjectReader, ObjectWriter, iterate_pieces
-from jesper.results import Directory, Export, Namespace, Restoration, SnapshotInfo
+from jesper.jobs import Job, JobOptions, build_arguments, report_submission
+from jesper.results import Directory, Export, JobStatus, Namespace, Restoration, SnapshotInfo
 from jesper.watch import Watch
 
 
@@ -330,6 +331,18 @@ class Client(BaseClient):
     ) -> Export:
         """Writes a snapshot with its values and proofs to `path`. `include_keys` makes private values readable."""
         return self._session.export_snapshot(name, path, owner, include_keys).wait()
+
+    def submit_job(self, program: FilePath | None = None, **options: Unpack[JobOptions]) -> Job:
+        """Queues `program`, or the shell command `wrap`, as `jesper job submit` does. An equal request gives the same job."""
+        return Job(self, report_submission(self._session.jobs.submit_job(build_arguments(program, options)).wait()))
+
+    def get_job(self, reference: str) -> Job:
+        """Finds a job by its name, its id or a prefix of that."""
+        return Job(self, self._session.jobs.resolve_job(reference).wait())
+
+    def list_jobs(self) -> builtins.list[JobStatus]:
+        """Returns the lab's jobs, oldest first."""
+        return self._session.jobs.list_jobs().wait()
 
     def close(self) -> None:
         """Refuses new calls. The connections close when all running calls, iterators and files have ended."""

@@ -3,7 +3,10 @@
 Only `NotFoundError` is an `OSError`, because libraries such as fsspec treat any `OSError` as a missing file.
 """
 
-from typing import Any, Literal, NoReturn
+from typing import TYPE_CHECKING, Any, Literal, NoReturn
+
+if TYPE_CHECKING:
+    from jesper.results import JobStatus
 
 MissingState = Literal["absent", "deleted", "purged", "trimmed", "no_namespace", "no_snapshot"]
 
@@ -81,3 +84,11 @@ class InvalidArgumentError(JesperError, ValueError):
 
 class ConfigError(JesperError):
     """The client config, the pool config or the state directory is unusable."""
+
+
+class JobFailedError(JesperError):
+    """The job has failed, or was cancelled or deleted. `status` has the first failed task's cause and log."""
+
+    def __init__(self, message: str, status: "JobStatus | None" = None) -> None:
+        super().__init__(message)
+        self.status = status

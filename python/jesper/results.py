@@ -78,3 +78,64 @@ class Restoration:
     source_version: int | None
     saved: Saved | None
     """The new version, unless nothing was written."""
+
+
+@dataclass(frozen=True)
+class TaskFailure:
+    index: int
+    worker: str
+    cause: str
+    log: str
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    id: str
+    name: str
+    state: Literal["queued", "running", "completed", "failed", "cancelled", "deleted"]
+    task_count: int
+    """It is 0 while a job with `each` waits for the jobs that produce its inputs."""
+    accepted_count: int
+    skipped_count: int
+    running_count: int
+    failed_count: int
+    waiting_reason: str | None
+    error: str | None
+    first_failure: TaskFailure | None
+
+    @property
+    def finished_count(self) -> int:
+        return self.accepted_count + self.skipped_count + self.failed_count
+
+    @property
+    def has_ended(self) -> bool:
+        return self.state not in ("queued", "running")
+
+    def __str__(self) -> str:
+        lines = [
+            f"job {self.id[:12]} ({self.name}) {self.state}: {self.finished_count} of {self.task_count} tasks finished",
+            self.error or self.waiting_reason,
+        ]
+        if failure := self.first_failure:
+            lines.append(f"task {failure.index} failed on {failure.worker}: {failure.cause}")
+            lines += [f"  {line}" for line in failure.log.splitlines()[-20:]]
+        # Another lab has written the log, so its control characters must not reach a terminal.
+        return "\n".join(line if line.isprintable() else repr(line)[1:-1] for line in lines if line)
+
+
+@dataclass(frozen=True)
+class JobResult:
+    index: int
+    input_address: str | None
+    """The task's record of `each`."""
+    files: dict[str, str]
+    """The address of each file that the task has saved under `output_prefix`, by its path in `/output`."""
+    stdout_address: str | None
+    """The record with the standard output of a job without `output_prefix`. An empty output has none."""
+    worker: str | None
+    """`None` if the task was skipped, like `is_confirmed`."""
+    is_confirmed: bool | None
+
+    @property
+    def output_addresses(self) -> list[str]:
+        return [self.stdout_address] if self.stdout_address else list(self.files.values())

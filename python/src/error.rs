@@ -191,7 +191,7 @@ impl From<Violation> for Failure {
     }
 }
 
-fn classify_exit_code(exit_code: u8) -> ErrorClass {
+pub fn classify_exit_code(exit_code: u8) -> ErrorClass {
     match exit_code {
         2 => ErrorClass::InvalidArgument,
         4 => ErrorClass::Unavailable,

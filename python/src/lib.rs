@@ -7,6 +7,7 @@ mod arguments;
 mod batch;
 mod connection;
 mod error;
+mod jobs;
 mod listing;
 mod native_stack;
 mod operation;
@@ -30,6 +31,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        jobs::Jobs,
         native_stack::{
             find_library_path, find_symbol_name, is_collecting_cycles, list_destructors,
             list_stack_functions, record_collection_phase,

@@ -12,6 +12,7 @@ use crate::arguments::{AddressArgument, PutArguments, Slice, Value, parse_second
 use crate::batch::{StartOrder, ValueSize, run_batch};
 use crate::connection::{Connection, Selection};
 use crate::error::Result;
+use crate::jobs::Jobs;
 use crate::listing::Bounds;
 use crate::operation::{IntoOutput, Operation};
 use crate::restore::RestoreArguments;
@@ -40,6 +41,11 @@ impl Session {
     #[getter]
     fn get_lab(&self) -> Result<&str> {
         Ok(&self.0.get()?.lab_name)
+    }
+
+    #[getter]
+    fn get_jobs(&self) -> Result<Jobs> {
+        Ok(Jobs(ProcessLocal::new(jesper_jobs::JobClient::new(self.0.get()?.client.clone()))))
     }
 
     fn put(

@@ -41,7 +41,7 @@ class Pool:
 @contextlib.contextmanager
 def start_pool(directory):
     pool = Pool(directory)
-    layout = ["--labs=6", "--nodes-per-lab=1", *build_seed_options(f"python/{directory.name}")]
+    layout = ["--labs=6", "--nodes-per-lab=1", "--allow-native", *build_seed_options(f"python/{directory.name}")]
     pool.run_command("dev", "up", "--dir", directory, *layout, "--detach")
     try:
         yield pool

@@ -92,12 +92,21 @@ fn get_file_id(path: &Path) -> Option<(u64, u64)> {
 pub(crate) fn visit_entries(
     path: &Path,
     max_bytes: u64,
-    mut visit: impl FnMut(PathBuf, &mut ArchiveEntry) -> io::Result<()>,
+    visit: impl FnMut(PathBuf, &mut ArchiveEntry) -> io::Result<()>,
 ) -> io::Result<u64> {
     let mut file = BufReader::new(File::open(path)?);
     let is_compressed = file.fill_buf()?.starts_with(&GZIP_MAGIC);
     let source: Box<dyn Read> =
         if is_compressed { Box::new(GzipMembers(Some(GzDecoder::new(file)))) } else { Box::new(file) };
+    visit_uncompressed_entries(source, max_bytes, visit)
+}
+
+/// As [`visit_entries`], for the bytes of a plain tar archive.
+pub(crate) fn visit_uncompressed_entries(
+    source: Box<dyn Read>,
+    max_bytes: u64,
+    mut visit: impl FnMut(PathBuf, &mut ArchiveEntry) -> io::Result<()>,
+) -> io::Result<u64> {
     let remaining_bytes = Rc::new(Cell::new(MAX_HEADER_BYTES));
     let mut archive = tar::Archive::new(LimitedReader { source, remaining_bytes: remaining_bytes.clone() });
     let mut byte_count = 0u64;

@@ -104,16 +104,10 @@ impl AttemptRunner {
             definition: TaskDefinition::from_module(attempt.module),
             task_inputs: Vec::new(),
             policy: AcceptancePolicy::Rerun { percent: 0 },
+            extension: Default::default(),
         };
         let job = spec.create_header(&store.get_namespace_key()?);
-        let lease = Lease {
-            lease_id: rand::random(),
-            job,
-            index: 0,
-            definition: spec.definition,
-            task_input: None,
-            discard_files: false,
-        };
+        let lease = Lease::new(job, 0, spec.definition);
         let task = lease.get_task_id(store.client.lab());
         if let Some(receipt) = limit_save_wait(acceptor.find_recent_receipt(task)).await? {
             return Ok(AttemptOutcome { receipt, is_duplicate: true });

@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -16,16 +16,20 @@ use jesper_client::{Address, Client};
 use jesper_types::{JobId, LabId, NodeId, Timestamp, WorkReceipt, get_system_time, wire::Condition};
 
 use crate::{
-    JobError, JobHeader, JobProgress, JobRequest, Result, TaskFailure,
+    JobError, JobHeader, JobProgress, JobRequest, Result, TaskArray, TaskFailure,
     names::NamedJob,
     protocol::{ServiceRequest, call_node},
     scheduler::find_scheduler,
     store::{JobOutcome, JobRecord, JobStore, JobSummary, QueueState},
-    submit::prepare_job,
+    submit::{Predecessors, prepare_job},
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A wait fails once the job's records have been unavailable for this long.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_CONCURRENT_READS: usize = 16;
+const MAX_CONCURRENT_LOG_READS: usize = 64;
 /// How often a submission uploads its files if concurrent deletions remove them.
 const MAX_UPLOAD_ATTEMPTS: u32 = 3;
 
@@ -53,7 +57,10 @@ pub struct JobStatus {
     pub id: JobId,
     pub name: String,
     pub state: JobState,
+    /// It is 0 while a job with `--each` waits for the jobs that produce its inputs.
     pub task_count: u64,
+    /// The tasks that `--skip-existing` did not run.
+    pub skipped_count: u64,
     pub progress: JobProgress,
     pub submitted_at: Timestamp,
     pub scheduler: Option<NodeId>,
@@ -99,11 +106,15 @@ impl JobClient {
 
     /// Returns `None`, without queueing the job, if the deletion of another job has removed one of its files.
     async fn queue_job(&self, request: &JobRequest) -> Result<Option<JobId>> {
-        let job = prepare_job(&self.store, request).await?;
+        let job = prepare_job(&self.store, request, self.resolve_predecessors(request).await?).await?;
         let header = self.store.resolve_header(&job.spec).await?;
         let id = header.compute_job_id();
+        let mut skip_existing = request.skip_existing;
         let has_current_spec = match self.get_status(id).await {
-            Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, .. }) => {
+            Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, skipped_count, .. }) => {
+                // A task that was skipped stays finished.
+                skip_existing |= skipped_count > 0;
+                self.store.restore_files(id, &job.spec).await?;
                 // An empty log is not saved, so a task that now succeeds would keep the log of its failure.
                 // A job can end between a task's log and its failure record.
                 let accepted_indexes: HashSet<u32> = self
@@ -120,10 +131,11 @@ impl JobClient {
                     .map(Ok)
                     .try_for_each_concurrent(MAX_CONCURRENT_READS, clear_log)
                     .await?;
-                self.store.has_current_spec(id).await?
+                // The scheduler acts with the permissions of the key that has written the specification.
+                !job.spec.needs_authorization() && self.store.has_current_spec(id).await?
             }
             Ok(JobStatus { state: JobState::Deleted, .. }) => return Err(create_deleted_error()),
-            Ok(_) => return Ok(Some(id)),
+            Ok(_) => return self.store.restore_files(id, &job.spec).await.map(|()| Some(id)),
             Err(JobError::NotFound(_)) => false,
             Err(error) => return Err(error),
         };
@@ -138,6 +150,12 @@ impl JobClient {
             Err(error) => return Err(error),
         }
         let summary = JobSummary {
+            skip_existing,
+            has_open_array: job
+                .spec
+                .extension
+                .deferral
+                .is_some_and(|deferral| deferral.selection.has_open_array()),
             name: job.spec.name,
             header,
             options: request.options,
@@ -153,6 +171,33 @@ impl JobClient {
         self.write_queue_record(id).await?;
         self.notify_schedulers().await;
         Ok(Some(id))
+    }
+
+    async fn resolve_predecessors(&self, request: &JobRequest) -> Result<Predecessors> {
+        let mut predecessors = Predecessors { ids: Vec::new(), are_completed: true };
+        for reference in &request.predecessors {
+            let id = self.resolve_job(reference).await?;
+            predecessors.are_completed &= self.check_predecessor(id).await?;
+            predecessors.ids.push(id);
+        }
+        predecessors.ids.sort();
+        predecessors.ids.dedup();
+        Ok(predecessors)
+    }
+
+    /// Returns whether job `id` has completed. It fails if the job has ended in another way, or with suspect results.
+    pub(crate) async fn check_predecessor(&self, id: JobId) -> Result<bool> {
+        let queue = self.store.read_queue_state(id).await?;
+        let (summary, state) = self.resolve_state(self.read_summary(id).await?, queue).await?;
+        let description = format!("--after needs job {id:.12} ({})", summary.name);
+        match state {
+            JobState::Queued | JobState::Running => Ok(false),
+            JobState::Completed if self.list_suspect_tasks(id).await?.values().all(Vec::is_empty) => Ok(true),
+            JobState::Completed => Err(JobError::Unconfirmed(format!(
+                "{description}, which has unconfirmed results from an excluded lab"
+            ))),
+            state => Err(JobError::Invalid(format!("{description} to complete, but its state is {state}"))),
+        }
     }
 
     /// Fails if the job has been deleted since its status was read.
@@ -207,6 +252,24 @@ impl JobClient {
         // A scheduler saves the outcome before it dequeues the job, so the queue is read first.
         let queue = self.store.read_queue_state(id).await?;
         self.describe_job(self.read_summary(id).await?, queue).await
+    }
+
+    /// Returns the job's status once it is terminal or `is_expected`. It retries during an outage.
+    pub async fn wait_for_status(
+        &self,
+        id: JobId,
+        mut is_expected: impl FnMut(&JobStatus) -> bool,
+    ) -> Result<JobStatus> {
+        let (started_at, mut answered_at) = (Instant::now(), Instant::now());
+        loop {
+            match self.get_status(id).await {
+                Ok(status) if is_expected(&status) || status.state.is_terminal() => return Ok(status),
+                Ok(_) => answered_at = Instant::now(),
+                Err(error) if error.is_transient() && answered_at.elapsed() < OUTAGE_TIMEOUT => {}
+                Err(error) => return Err(error),
+            }
+            tokio::time::sleep((started_at.elapsed() / 50).clamp(POLL_INTERVAL, POLL_INTERVAL * 5)).await;
+        }
     }
 
     /// Returns all jobs, oldest first.
@@ -279,8 +342,22 @@ impl JobClient {
         Ok(self.read_summary(id).await?.header)
     }
 
-    /// Returns the ascending indexes of the finished tasks that have a log.
-    pub async fn list_logs(&self, id: JobId) -> Result<Vec<u32>> {
+    /// Returns the index and the log of each finished task of `selection`, or of the job, by ascending index.
+    pub async fn read_logs(
+        &self,
+        id: JobId,
+        selection: Option<&TaskArray>,
+    ) -> Result<BoxStream<'static, Result<(u32, Bytes)>>> {
+        let (jobs, mut indexes) = (self.clone(), self.list_logs(id).await?);
+        indexes.retain(|&index| selection.is_none_or(|array| array.contains(index)));
+        let reads = stream::iter(indexes).map(move |index| {
+            let jobs = jobs.clone();
+            async move { Ok((index, jobs.read_log(id, index).await?)) }
+        });
+        Ok(reads.buffered(MAX_CONCURRENT_LOG_READS).boxed())
+    }
+
+    async fn list_logs(&self, id: JobId) -> Result<Vec<u32>> {
         self.store.list_indexes(JobRecord::Log(id, 0)).await
     }
 
@@ -305,8 +382,12 @@ impl JobClient {
         Ok(summaries)
     }
 
-    /// `queue` was read before `summary`.
-    async fn describe_job(&self, mut summary: JobSummary, mut queue: QueueState) -> Result<JobStatus> {
+    /// Returns the summary from which the state follows. It is never `Running`. `queue` was read before `summary`.
+    async fn resolve_state(
+        &self,
+        mut summary: JobSummary,
+        mut queue: QueueState,
+    ) -> Result<(JobSummary, JobState)> {
         // The job is cancelled only if its queue record was absent between two reads of the same submission.
         let mut previous_submission = None;
         while !queue.is_queued
@@ -319,27 +400,45 @@ impl JobClient {
             queue = self.store.read_queue_state(id).await?;
             summary = self.read_summary(id).await?;
         }
-        let JobSummary { name, header, submitted_at, outcome, is_deleted, .. } = summary;
-        let (id, task_count) = (header.compute_job_id(), header.array.count_tasks());
-        let state = if queue.is_queued { JobState::Queued } else { JobState::Cancelled };
+        let state = match &summary.outcome {
+            _ if summary.is_deleted || queue.is_deleted => JobState::Deleted,
+            Some(JobOutcome { error: Some(_), .. }) => JobState::Failed,
+            Some(_) => JobState::Completed,
+            None if queue.is_queued => JobState::Queued,
+            None => JobState::Cancelled,
+        };
+        Ok((summary, state))
+    }
+
+    /// `queue` was read before `summary`.
+    async fn describe_job(&self, summary: JobSummary, queue: QueueState) -> Result<JobStatus> {
+        let (summary, state) = self.resolve_state(summary, queue).await?;
+        let JobSummary { name, header, submitted_at, outcome, skip_existing, has_open_array, .. } = summary;
+        let id = header.compute_job_id();
         let mut status = JobStatus {
             id,
             name,
             state,
-            task_count,
+            task_count: header.array.count_tasks(),
+            skipped_count: 0,
             progress: JobProgress::default(),
             submitted_at,
             scheduler: None,
             error: None,
         };
-        if is_deleted || queue.is_deleted {
-            return Ok(JobStatus { state: JobState::Deleted, ..status });
+        if has_open_array {
+            status.task_count = self.store.read_pinned_task_count(id).await?;
+        }
+        if state == JobState::Deleted {
+            return Ok(status);
+        }
+        if skip_existing {
+            status.skipped_count = self.store.list_indexes(JobRecord::Skipped(id, 0)).await?.len() as u64;
         }
         if let Some(JobOutcome { progress, error }) = outcome {
-            let state = if error.is_some() { JobState::Failed } else { JobState::Completed };
-            return Ok(JobStatus { state, progress, error, ..status });
+            return Ok(JobStatus { progress, error, ..status });
         }
-        if queue.is_queued
+        if state == JobState::Queued
             && let Some((node, progress)) =
                 find_scheduler(self.client().records(), &self.list_directory_nodes(), id).await
         {
@@ -360,7 +459,7 @@ impl JobClient {
     }
 
     /// A node that misses the notification finds the change when it next reads the queue.
-    async fn notify_schedulers(&self) {
+    pub(crate) async fn notify_schedulers(&self) {
         let (client, request) =
             (self.client().records().clone().with_timeout(NOTIFICATION_TIMEOUT), ServiceRequest::ReloadQueue);
         join_all(

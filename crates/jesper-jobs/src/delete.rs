@@ -117,7 +117,7 @@ impl JobStore {
 
     /// An accepted loss can remove the deletion mark, and a resubmission then writes the same keys and versions. So
     /// the mark is read after the headers, and each purge applies only to the header that was listed.
-    async fn purge_range(&self, id: JobId, range: KeyRange, requires_mark: bool) -> Result<()> {
+    pub async fn purge_range(&self, id: JobId, range: KeyRange, requires_mark: bool) -> Result<()> {
         let mut has_conflict = true;
         while std::mem::take(&mut has_conflict) {
             let headers = self.client.list_headers(self.client.lab(), range.clone(), u64::MAX, true);

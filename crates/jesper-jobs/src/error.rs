@@ -21,6 +21,9 @@ pub enum JobError {
     /// A tier limit, a missing permission or missing consent.
     #[error("{0}")]
     Denied(String),
+    /// A result is from an excluded lab, and no other lab has confirmed it.
+    #[error("{0}")]
+    Unconfirmed(String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -34,6 +37,7 @@ impl JobError {
             Self::Invalid(_) => 2,
             Self::NotFound(_) => 3,
             Self::Unavailable(_) => 4,
+            Self::Unconfirmed(_) => 6,
             Self::Denied(_) => 8,
         }
     }

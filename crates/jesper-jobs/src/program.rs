@@ -15,7 +15,7 @@ const PREFIX_BYTES: u64 = 4096;
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 
 /// Returns the first MiB of a script, with LF line endings and no byte order mark. It is empty for a binary program.
-pub fn read_script_header(source: &ProgramSource) -> Result<String> {
+pub(crate) fn read_script_header(source: &ProgramSource) -> Result<String> {
     let bytes = match source {
         ProgramSource::Shell(command) => command.clone().into_bytes(),
         ProgramSource::File(path) => {

@@ -8,8 +8,9 @@ use jesper_client::RecordClient;
 use jesper_types::{JobId, LabId, NodeId, Signed, TaskId, WorkResult, decode, encode};
 
 use crate::{
-    Attempt, JobError, JobHeader, PinnedFile, Result, TaskDefinition, failover::call_with_failover,
-    sandbox::TaskError,
+    Attempt, JobError, JobHeader, PinnedFile, Result, TaskArray, TaskDefinition,
+    failover::call_with_failover,
+    sandbox::{TaskError, TaskResources},
 };
 
 /// The `name` of this crate's `Request::Service`.
@@ -68,6 +69,11 @@ pub struct Lease {
     pub task_input: Option<PinnedFile>,
     /// Whether the task succeeds although it leaves files in its working directory.
     pub discard_files: bool,
+    /// Whether the output is an archive of the working directory, and standard output is part of the log.
+    pub saves_files: bool,
+    pub resources: TaskResources,
+    /// The array that the task's variables describe, if that of `job` is only a bound.
+    pub pinned_array: Option<TaskArray>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -97,6 +103,21 @@ pub enum LeaseState {
 }
 
 impl Lease {
+    /// Creates a lease with a random id, one CPU and no task input, whose output is the task's standard output.
+    pub fn new(job: JobHeader, index: u32, definition: TaskDefinition) -> Self {
+        Self {
+            lease_id: rand::random(),
+            job,
+            index,
+            definition,
+            task_input: None,
+            discard_files: false,
+            saves_files: false,
+            resources: TaskResources::default(),
+            pinned_array: None,
+        }
+    }
+
     pub fn get_task_id(&self, requester: LabId) -> TaskId {
         TaskId { requester, job: self.job.compute_job_id(), index: self.index }
     }

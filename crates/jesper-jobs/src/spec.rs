@@ -1,12 +1,19 @@
 //! The immutable specification of a job, and the job id that derives from it.
 
-use std::path::{Component, Path};
+use std::{
+    io,
+    path::{Component, Path},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_types::{DataKey, Hash, JobId, Key, LabId, encode, hash_object};
 
-use crate::{JobError, Result, TaskArray, sandbox::TaskLimits};
+use crate::{
+    JobError, Result, TaskArray,
+    inputs::{InputSelection, PinnedInputs},
+    sandbox::{TaskLimits, TaskResources},
+};
 
 pub(crate) const MAX_OUTPUT_BYTES: u64 = 1 << 30;
 pub(crate) const MAX_MODULE_BYTES: u64 = 64 << 20;
@@ -22,6 +29,26 @@ pub(crate) struct JobSpec {
     /// Empty, or one input for each index from 0 to the array's last.
     pub task_inputs: Vec<PinnedFile>,
     pub policy: AcceptancePolicy,
+    /// The default takes no byte, so a job without these settings has the encoding and the id of releases up to 0.4.
+    #[borsh(serialize_with = "write_extension", deserialize_with = "read_extension")]
+    pub extension: SpecExtension,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SpecExtension {
+    /// The directory in the requester's lab under which the files of `/output` are saved.
+    pub output_prefix: Option<Key>,
+    pub resources: TaskResources,
+    /// The sorted labs that may run tasks. It is empty if all may.
+    pub labs: Vec<LabId>,
+    pub deferral: Option<Deferral>,
+}
+
+/// What a job waits for. Its specification then has no inputs, and its scheduler pins them once.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Deferral {
+    pub predecessors: Vec<JobId>,
+    pub selection: InputSelection,
 }
 
 /// The part of a job that a worker needs to check the job's size against its id.
@@ -94,6 +121,28 @@ impl JobSpec {
     pub fn create_header(&self, namespace_key: &DataKey) -> JobHeader {
         let secret = namespace_key.derive_child("job", &[blake3::hash(&encode(self)).as_bytes()]);
         JobHeader { array: self.array.clone(), secret: *secret.as_bytes() }
+    }
+
+    /// Returns whether the scheduler reads or writes users' namespaces on behalf of the submitter.
+    pub fn needs_authorization(&self) -> bool {
+        self.extension.output_prefix.is_some() || self.extension.deferral.is_some()
+    }
+
+    pub fn set_inputs(&mut self, pins: PinnedInputs) {
+        (self.array, self.definition.inputs, self.task_inputs) = (pins.array, pins.inputs, pins.task_inputs);
+    }
+}
+
+fn write_extension(extension: &SpecExtension, writer: &mut impl io::Write) -> io::Result<()> {
+    if *extension == SpecExtension::default() { Ok(()) } else { extension.serialize(writer) }
+}
+
+fn read_extension(reader: &mut impl io::Read) -> io::Result<SpecExtension> {
+    let mut bytes = Vec::new();
+    if reader.read_to_end(&mut bytes)? == 0 {
+        Ok(SpecExtension::default())
+    } else {
+        borsh::from_slice(&bytes)
     }
 }
 

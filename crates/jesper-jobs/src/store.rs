@@ -8,15 +8,16 @@ use futures::{
     StreamExt, TryStreamExt, future,
     stream::{self, BoxStream},
 };
-use jesper_client::{Client, ObjectError, PutOptions, ReadOptions};
+use jesper_client::{Client, Error, ObjectError, ObjectInfo, PutOptions, ReadOptions};
 use jesper_types::{
     DataKey, JOBS_NAMESPACE, JobId, Key, KeyRange, LabId, NodeId, RECEIPTS_NAMESPACE, RecordHeader,
     Timestamp, WorkReceipt, WorkResult, decode, encode, wire::Condition,
 };
 
-use crate::{JobError, JobHeader, Result};
+use crate::{JobError, JobHeader, Result, inputs::PinnedInputs, spec::JobSpec};
 
 const MAX_CONCURRENT_READS: usize = 32;
+const TASK_COUNT_ATTRIBUTE: &str = "task-count";
 
 /// Settings that do not affect results. They are not part of the job id, so a resubmission can change them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,6 +62,11 @@ pub(crate) struct JobSummary {
     /// Like `options`, it is not part of the job id. Summaries of format versions 1 to 4 end before it.
     #[borsh(deserialize_with = "read_final_flag")]
     pub discard_files: bool,
+    #[borsh(deserialize_with = "read_final_flag")]
+    pub skip_existing: bool,
+    /// Whether the array of `header` is only a bound. The job's [`JobRecord::Inputs`] then has the number of tasks.
+    #[borsh(deserialize_with = "read_final_flag")]
+    pub has_open_array: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -76,6 +82,14 @@ pub(crate) enum JobRecord {
     Queue(JobId),
     Summary(JobId),
     Spec(JobId),
+    /// The inputs that the scheduler of a job with predecessors has pinned. It is written once.
+    Inputs(JobId),
+    /// The files that were saved from a task's accepted output.
+    Files(JobId, u32),
+    /// The files of an earlier job because of which a task was skipped.
+    Skipped(JobId, u32),
+    /// Holds the job and the index of the last task that saved files with this fingerprint.
+    Fingerprint(blake3::Hash),
     /// Holds the id of the job that was last submitted with the name that has this keyed hash.
     Name(blake3::Hash),
     /// A program, file or environment, named by its keyed hash.
@@ -134,6 +148,10 @@ impl JobRecord {
             Self::Queue(job) => format!("queue/{job}"),
             Self::Summary(job) => format!("summary/{job}"),
             Self::Spec(job) => format!("spec/{job}"),
+            Self::Inputs(job) => format!("inputs/{job}/pins"),
+            Self::Files(job, index) => format!("files/{job}/{index:010}"),
+            Self::Skipped(job, index) => format!("skipped/{job}/{index:010}"),
+            Self::Fingerprint(hash) => format!("fingerprint/{hash}"),
             Self::Name(hash) => format!("name/{hash}"),
             Self::File(hash) => format!("file/{hash}"),
             Self::Output(WorkResult { task, output_digest, .. }) => {
@@ -155,9 +173,14 @@ impl JobRecord {
 }
 
 /// Returns the ranges of all records that the tasks of `job` produce.
-pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 6] {
-    ["output", "failure", "log", "exclusion", "confirmation", "dispute"]
-        .map(|kind| KeyRange::prefix(build_key(format!("{kind}/{job}/")).as_bytes()))
+pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 9] {
+    ["files", "skipped", "inputs", "output", "failure", "log", "exclusion", "confirmation", "dispute"]
+        .map(|kind| get_result_range(kind, job))
+}
+
+/// Returns the range of the records of `job` whose keys start with the segment `kind`.
+pub(crate) fn get_result_range(kind: &str, job: JobId) -> KeyRange {
+    KeyRange::prefix(build_key(format!("{kind}/{job}/")).as_bytes())
 }
 
 /// Returns the text after the last `/` of `key`.
@@ -175,11 +198,16 @@ impl JobStore {
 
     /// Returns the decoded value and the version of `record`, or `None` if it is proved absent.
     pub async fn read_record<T: BorshDeserialize>(&self, record: JobRecord) -> Result<Option<(T, u64)>> {
+        Ok(self.read_record_with_header(record).await?.map(|(value, header)| (value, header.version)))
+    }
+
+    pub async fn read_record_with_header<T: BorshDeserialize>(
+        &self,
+        record: JobRecord,
+    ) -> Result<Option<(T, RecordHeader)>> {
         let key = record.to_key();
         match self.client.get(self.client.lab(), &key).await {
-            Ok(object) => {
-                Ok(Some((decode_value(&key, &object.read_all().await?)?, object.info.header.version)))
-            }
+            Ok(object) => Ok(Some((decode_value(&key, &object.read_all().await?)?, object.info.header))),
             Err(ObjectError::Missing { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
@@ -195,6 +223,43 @@ impl JobStore {
             .put_with(&record.to_key(), encode(value), PutOptions { condition, ..Default::default() })
             .await?;
         Ok(())
+    }
+
+    /// Returns the specification of `job`, with the inputs that its scheduler has pinned.
+    pub async fn read_pinned_spec(&self, job: JobId) -> Result<JobSpec> {
+        let spec = self.read_record::<JobSpec>(JobRecord::Spec(job)).await?;
+        let (mut spec, _) =
+            spec.ok_or_else(|| JobError::NotFound(format!("job {job} has no specification")))?;
+        if spec.extension.deferral.is_some()
+            && let Some((pins, _)) = self.read_record(JobRecord::Inputs(job)).await?
+        {
+            spec.set_inputs(pins);
+        }
+        Ok(spec)
+    }
+
+    /// Saves `pins`, unless another scheduler has saved its own.
+    pub async fn save_pins(&self, job: JobId, pins: &PinnedInputs) -> Result<()> {
+        let mut options = PutOptions { condition: Condition::NotLive, ..Default::default() };
+        options.metadata.system.insert(TASK_COUNT_ATTRIBUTE.into(), pins.array.count_tasks().to_string());
+        match self.client.put_with(&JobRecord::Inputs(job).to_key(), encode(pins), options).await {
+            Ok(_) | Err(ObjectError::Record(Error::Conflict { .. })) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the number of tasks of a job with an open array, or 0 before its inputs are pinned.
+    pub async fn read_pinned_task_count(&self, job: JobId) -> Result<u64> {
+        let info = self.find_info(&JobRecord::Inputs(job).to_key()).await?;
+        Ok(info.and_then(|info| info.metadata.system.get(TASK_COUNT_ATTRIBUTE)?.parse().ok()).unwrap_or(0))
+    }
+
+    /// Returns `None` if `key` provably has no value.
+    pub async fn find_info(&self, key: &Key) -> Result<Option<ObjectInfo>> {
+        match self.client.get_info(self.client.lab(), key).await {
+            Err(ObjectError::Missing { .. }) => Ok(None),
+            result => Ok(Some(result?)),
+        }
     }
 
     /// Reads the values of the first `limit` records of `range`.

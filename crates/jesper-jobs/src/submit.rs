@@ -1,111 +1,32 @@
 //! Turns a user's request into a job specification: it pins the inputs, and hashes and uploads local files.
 
 use std::{
-    future::ready,
     io::Write,
     path::{Path, PathBuf},
 };
 
-use futures::{StreamExt, TryStreamExt};
-use jesper_client::{Address, Error, ObjectError, ObjectInfo, PutOptions};
-use jesper_types::{Key, KeyRange, wire::Condition};
+use jesper_client::{Error, ObjectError, ObjectInfo, PutOptions};
+use jesper_types::{JobId, LabId, encode, wire::Condition};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
-    JobError, PinnedArchive, PinnedFile, Program, Result, Runtime, SchedulingOptions, TaskArray,
-    TaskDefinition,
+    JobError, JobRequest, PinnedArchive, PinnedFile, Program, ProgramSource, Result, Runtime, TaskArray,
+    TaskDefinition, Verification,
     environment::{PreparedEnvironment, prepare_environment},
     fetch_penalized_labs, fetch_tally, fetch_tiers,
+    files::resolve_output_prefix,
+    inputs::{InputSelection, PinnedInputs, create_pinned_file, decode_file_name},
     program::{convert_script, convert_script_file, describe_file_error, detect_runtime, open_regular_file},
     run_blocking,
-    sandbox::TaskLimits,
-    spec::{AcceptancePolicy, JobSpec, validate_limits, validate_paths},
+    spec::{AcceptancePolicy, Deferral, JobSpec, SpecExtension},
     store::{JobRecord, JobStore},
     tally::check_job_size,
 };
 
-const MAX_NAME_BYTES: usize = 256;
-const MAX_PARALLEL_TASKS: u32 = 4096;
-const MAX_ATTEMPTS: u32 = 100;
-const MAX_COMMON_INPUTS: u64 = 4096;
-
-/// A job as a user describes it.
-#[derive(Clone, Debug)]
-pub struct JobRequest {
-    pub name: String,
-    pub program: ProgramSource,
-    pub arguments: Vec<String>,
-    /// The default is one task per record of `each`, or else one task.
-    pub array: Option<TaskArray>,
-    /// Records, or prefixes that end with `/`, that every task sees in `/input`.
-    pub inputs: Vec<Address>,
-    /// Task `i` sees the `i`-th record of this directory, or of a prefix with a final `*`, in `/task`.
-    pub each: Option<Address>,
-    /// Local files that every task sees in `/job`.
-    pub files: Vec<PathBuf>,
-    /// A local directory or tar archive that every task sees at `/env`.
-    pub environment: Option<PathBuf>,
-    pub variables: Vec<(String, String)>,
-    pub limits: TaskLimits,
-    pub verification: Verification,
-    pub options: SchedulingOptions,
-    /// Whether a native task succeeds although it leaves files in `/output` or `/home`, which are then lost.
-    pub discard_files: bool,
-    /// The user's consent that other labs' workers read the job's private inputs.
-    pub reveal_private_inputs: bool,
-}
-
-#[derive(Clone, Debug)]
-pub enum ProgramSource {
-    /// A local WASI module, script or executable.
-    File(PathBuf),
-    /// A command line for `sh`.
-    Shell(String),
-}
-
-#[derive(Clone, Debug)]
-pub enum Verification {
-    /// This share of the results runs again in another lab.
-    Rerun { percent: u8 },
-    /// A local program that reads an output and accepts it with exit status 0.
-    Validator(PathBuf),
-}
-
-impl JobRequest {
-    /// Creates a request for one task with the default limits and verification.
-    pub fn new(name: impl Into<String>, program: ProgramSource) -> Self {
-        Self {
-            name: name.into(),
-            program,
-            arguments: Vec::new(),
-            array: None,
-            inputs: Vec::new(),
-            each: None,
-            files: Vec::new(),
-            environment: None,
-            variables: Vec::new(),
-            limits: TaskLimits::default(),
-            verification: Verification::Rerun { percent: 100 },
-            options: SchedulingOptions::default(),
-            discard_files: false,
-            reveal_private_inputs: false,
-        }
-    }
-
-    fn validate(&self) -> Result<()> {
-        let SchedulingOptions { max_parallel, attempt_limit, max_failures } = self.options;
-        Err(JobError::Invalid(if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) {
-            format!("the job name must have 1 to {MAX_NAME_BYTES} bytes")
-        } else if !(1..=MAX_PARALLEL_TASKS).contains(&max_parallel) {
-            format!("the number of parallel tasks is {max_parallel}, but must be 1 to {MAX_PARALLEL_TASKS}")
-        } else if !(1..=MAX_ATTEMPTS).contains(&attempt_limit) {
-            format!("--attempts is {attempt_limit}, but must be 1 to {MAX_ATTEMPTS}")
-        } else if max_failures == 0 {
-            "--max-failures must be at least 1".into()
-        } else {
-            return validate_limits(&self.limits);
-        }))
-    }
+/// The jobs that a request names with `--after`.
+pub(crate) struct Predecessors {
+    pub ids: Vec<JobId>,
+    pub are_completed: bool,
 }
 
 /// A job whose local files are not uploaded yet.
@@ -150,16 +71,38 @@ impl JobSpec {
 }
 
 /// Builds the specification of `request`, and writes no record.
-pub(crate) async fn prepare_job(store: &JobStore, request: &JobRequest) -> Result<PreparedJob> {
+pub(crate) async fn prepare_job(
+    store: &JobStore,
+    request: &JobRequest,
+    predecessors: Predecessors,
+) -> Result<PreparedJob> {
     request.validate()?;
     let mut builder = SpecBuilder { store, request, local_files: Vec::new() };
-    let (array, task_inputs) = builder.pin_task_inputs().await?;
-    builder.check_job_size(array.count_tasks()).await?;
-    let mut inputs = Vec::new();
-    for address in &request.inputs {
-        inputs.extend(builder.pin_input(address).await?);
-    }
+    let output_prefix = match &request.output_prefix {
+        Some(address) => Some(resolve_output_prefix(&store.client, address).await?),
+        None => None,
+    };
+    let labs = builder.resolve_labs().await?;
+    let selection = InputSelection {
+        inputs: request.inputs.clone(),
+        each: request.each.clone(),
+        array: request.array.clone(),
+        reveals_private_inputs: request.reveal_private_inputs || !labs.is_empty(),
+    };
+    let pins = match predecessors.are_completed {
+        true => Some(selection.pin_inputs(&store.client).await?),
+        false => selection.check_namespaces(&store.client).await.map(|()| None)?,
+    };
+    let array = builder.select_deferred_array(&selection);
+    builder.check_job_size(pins.as_ref().map_or(&array, |pins| &pins.array).count_tasks()).await?;
     let program = builder.add_program(&request.program, &request.arguments).await?;
+    if program.runtime != Runtime::Native
+        && (output_prefix.is_some() || request.resources != Default::default())
+    {
+        return Err(JobError::Invalid(
+            "--output-prefix, --cpus and --scratch need a native program, because a WASI module has one thread and no writable directory".into(),
+        ));
+    }
     let (environment, activation_variables) = match &request.environment {
         Some(path) => {
             builder.add_environment(path).await.map(|(archive, variables)| (Some(archive), variables))?
@@ -175,13 +118,36 @@ pub(crate) async fn prepare_job(store: &JobStore, request: &JobRequest) -> Resul
     let definition = TaskDefinition {
         program,
         variables: [activation_variables, request.variables.clone()].concat(),
-        inputs,
+        inputs: Vec::new(),
         environment,
         limits: request.limits,
     };
-    definition.validate()?;
-    let spec = JobSpec { name: request.name.clone(), array, definition, task_inputs, policy };
+    let deferral =
+        (!predecessors.ids.is_empty()).then_some(Deferral { predecessors: predecessors.ids, selection });
+    let extension = SpecExtension { output_prefix, resources: request.resources, labs, deferral };
+    let mut spec =
+        JobSpec { name: request.name.clone(), array, definition, task_inputs: Vec::new(), policy, extension };
+    if let Some(pins) = pins
+        && !is_same_deferred_job(store, &spec, &pins).await?
+    {
+        spec.extension.deferral = None;
+        spec.set_inputs(pins);
+    }
+    spec.definition.validate()?;
     Ok(PreparedJob { spec, local_files: builder.local_files })
+}
+
+/// Returns whether `spec` was submitted before its predecessors completed, and has pinned no other inputs than `pins`.
+/// A repeated pipeline then finds its jobs again, and a changed input still gives a new job.
+async fn is_same_deferred_job(store: &JobStore, spec: &JobSpec, pins: &PinnedInputs) -> Result<bool> {
+    if spec.extension.deferral.is_none() {
+        return Ok(false);
+    }
+    let id = store.resolve_header(spec).await?.compute_job_id();
+    Ok(match store.read_record::<PinnedInputs>(JobRecord::Inputs(id)).await? {
+        Some((stored_pins, _)) => encode(&stored_pins) == encode(pins),
+        None => store.read_header(&JobRecord::Summary(id).to_key()).await?.is_some(),
+    })
 }
 
 struct SpecBuilder<'a> {
@@ -191,6 +157,39 @@ struct SpecBuilder<'a> {
 }
 
 impl SpecBuilder<'_> {
+    /// A job's id covers its array. If only the predecessors determine that, it is the largest one that every tier allows.
+    fn select_deferred_array(&self, selection: &InputSelection) -> TaskArray {
+        let max_task_count =
+            self.store.client.records().get_membership().tier_table().get_tier(0).max_job_tasks;
+        let task_count = if selection.has_open_array() { max_task_count } else { 1 };
+        let last_index = task_count.saturating_sub(1).try_into().unwrap_or(u32::MAX);
+        selection.array.clone().unwrap_or_else(|| TaskArray::from_last_index(last_index))
+    }
+
+    async fn resolve_labs(&self) -> Result<Vec<LabId>> {
+        let (client, mut labs) = (self.store.client.records(), Vec::new());
+        for name in &self.request.labs {
+            let lab = client.resolve_lab(name).await?;
+            if lab == client.lab() {
+                return Err(JobError::Invalid(format!(
+                    "--labs names {name}, but a lab does not run its own tasks"
+                )));
+            }
+            if client.get_membership().get_lab(&lab).is_none_or(|lab| lab.is_removed()) {
+                return Err(JobError::Invalid(format!("--labs names {name}, which has left the pool")));
+            }
+            labs.push(lab);
+        }
+        labs.sort();
+        labs.dedup();
+        if labs.len() == 1 && matches!(self.request.verification, Verification::Rerun { percent: 1.. }) {
+            return Err(JobError::Invalid(
+                "--labs names one lab, but --verify needs a rerun in a second one; add a lab, or pass --validator or --verify none".into(),
+            ));
+        }
+        Ok(labs)
+    }
+
     /// Refuses early what every worker would refuse.
     async fn check_job_size(&self, task_count: u64) -> Result<()> {
         let client = self.store.client.records();
@@ -206,101 +205,6 @@ impl SpecBuilder<'_> {
             tier = tier.max(fetch_tiers(client).await?.get(&lab).copied().unwrap_or(0));
         }
         check_job_size(&membership, lab, tier, task_count)
-    }
-
-    async fn pin_task_inputs(&self) -> Result<(TaskArray, Vec<PinnedFile>)> {
-        let array = self.request.array.clone();
-        let Some(address) = &self.request.each else {
-            return Ok((array.unwrap_or_else(|| TaskArray::from_last_index(0)), Vec::new()));
-        };
-        let max_task_count =
-            self.store.client.records().get_membership().tier_table().get_tier(usize::MAX).max_job_tasks;
-        let inputs = self.pin_each(address, max_task_count.min(u32::MAX.into())).await?;
-        inputs.chunks(1).try_for_each(validate_paths)?;
-        let array = array.unwrap_or_else(|| TaskArray::from_last_index(inputs.len() as u32 - 1));
-        match array.list_indexes().find(|&index| index as usize >= inputs.len()) {
-            Some(index) => Err(JobError::Invalid(format!(
-                "array index {index} has no input: {address} has {} records, indexed from 0",
-                inputs.len()
-            ))),
-            None => Ok((array, inputs)),
-        }
-    }
-
-    /// Selects the records of `--each`: those in the directory `address`, or else the record `address` itself.
-    /// Only a final `*` selects keys by a part of a name, so `run1` does not include `run10/`.
-    async fn pin_each(&self, address: &Address, max_count: u64) -> Result<Vec<PinnedFile>> {
-        if let Some(name) = address.key.name().strip_suffix(b"*") {
-            return self.pin_prefix(&replace_name(address, name)?, "", max_count).await;
-        }
-        if is_directory(&address.key) {
-            return self.pin_prefix(address, "", max_count).await;
-        }
-        let files = match self.pin_prefix(address, "/", max_count).await {
-            Err(JobError::NotFound(_)) => self.pin_input(address).await,
-            result => result,
-        };
-        files.map_err(|error| match error {
-            JobError::Pool(ObjectError::Missing { .. }) => JobError::NotFound(format!(
-                "{address} is neither a record nor a directory with records; '{address}*' selects all keys with that prefix"
-            )),
-            error => error,
-        })
-    }
-
-    async fn pin_input(&self, address: &Address) -> Result<Vec<PinnedFile>> {
-        if is_directory(&address.key) {
-            return self.pin_prefix(address, "", MAX_COMMON_INPUTS).await;
-        }
-        let client = &self.store.client;
-        let info = client.get_info(client.records().resolve_lab(&address.owner).await?, &address.key).await?;
-        Ok(vec![self.pin_record(address, info)?])
-    }
-
-    /// Pins the records whose keys start with `address` and `separator`, except for directory markers.
-    async fn pin_prefix(
-        &self,
-        address: &Address,
-        separator: &str,
-        max_count: u64,
-    ) -> Result<Vec<PinnedFile>> {
-        let client = &self.store.client;
-        let listing = client.list(
-            client.records().resolve_lab(&address.owner).await?,
-            KeyRange::prefix([address.key.as_bytes(), separator.as_bytes()].concat()),
-            u64::MAX,
-        );
-        let files: Vec<_> = listing
-            .try_filter(|info| ready(info.size > 0 || !is_directory(info.key())))
-            .take(max_count as usize + 1)
-            .map_err(JobError::from)
-            .and_then(|info| ready(self.pin_record(address, info)))
-            .try_collect()
-            .await?;
-
-        match files.len() as u64 {
-            0 => Err(JobError::NotFound(format!("no record starts with {address}{separator}"))),
-            count if count > max_count => {
-                Err(JobError::Invalid(format!("{address} has more than the limit of {max_count} inputs")))
-            }
-            _ => Ok(files),
-        }
-    }
-
-    /// The file's path is the record's key after the last `/` of `address`.
-    fn pin_record(&self, address: &Address, info: ObjectInfo) -> Result<PinnedFile> {
-        if info.is_private() && info.get_record_key().is_none() {
-            return Err(ObjectError::NoDataKey(info.key().clone()).into());
-        }
-        if info.is_private() && !self.request.reveal_private_inputs {
-            return Err(JobError::Denied(format!(
-                "input {address} is private, and other labs' workers would read it; pass --reveal-private-inputs to consent"
-            )));
-        }
-        let directory_length =
-            address.key.name().iter().rposition(|&byte| byte == b'/').map_or(0, |index| index + 1);
-        let path = decode_file_name(&info.key().name()[directory_length..])?;
-        Ok(create_pinned_file(path, info))
     }
 
     async fn add_program(&mut self, source: &ProgramSource, extra_arguments: &[String]) -> Result<Program> {
@@ -412,38 +316,4 @@ async fn hash_file(store: &JobStore, path: &Path) -> Result<blake3::Hash> {
     let source = path.to_owned();
     let hash = run_blocking(move || Ok(hasher.update_reader(open_regular_file(&source)?)?.finalize())).await;
     hash.map_err(|error| describe_file_error(path, error))
-}
-
-/// A specification stores the names of mounted files as UTF-8.
-fn decode_file_name(name: &[u8]) -> Result<String> {
-    String::from_utf8(name.into()).map_err(|_| {
-        JobError::Invalid(format!(
-            "the input or file name \"{}\" is not UTF-8; rename it",
-            name.escape_ascii()
-        ))
-    })
-}
-
-fn create_pinned_file(path: String, info: ObjectInfo) -> PinnedFile {
-    let (record_key, header) = (info.get_record_key(), info.header);
-    PinnedFile {
-        path,
-        owner: info.owner,
-        key: header.key,
-        version: header.version,
-        value_hash: header.value_hash,
-        size: info.size,
-        record_key,
-    }
-}
-
-/// Returns `address` with `name` as its key within the namespace.
-fn replace_name(address: &Address, name: &[u8]) -> Result<Address> {
-    let key =
-        Key::new(address.key.namespace(), name).map_err(|error| JobError::Invalid(error.to_string()))?;
-    Ok(Address { owner: address.owner.clone(), key })
-}
-
-fn is_directory(key: &Key) -> bool {
-    key.name().last().is_none_or(|&byte| byte == b'/')
 }

@@ -3,10 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{Key, KeyError};
 
+use crate::ReadAddress;
+
 /// A record or key prefix of one lab. `OWNER:NAMESPACE` has the empty key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Address {
     /// The lab's name.
     pub owner: String,
@@ -17,6 +20,12 @@ pub struct Address {
 pub enum AddressError {
     #[error("expected OWNER:NAMESPACE/KEY, such as lab-00:raw/scan.tif")]
     Malformed,
+    #[error("expected a snapshot name after the @, as in lab-00:raw@v1/scan.tif")]
+    EmptySnapshotName,
+    #[error("snapshot {0:?} is read-only and has no history; remove @{0} to use the current records")]
+    UnexpectedSnapshot(String),
+    #[error("the address names snapshot {0:?}, but the snapshot option names {1:?}")]
+    ConflictingSnapshots(String, String),
     #[error(transparent)]
     Key(#[from] KeyError),
 }
@@ -25,12 +34,8 @@ impl FromStr for Address {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        let (owner, path) = text.split_once(':').ok_or(AddressError::Malformed)?;
-        if owner.is_empty() || owner.contains('/') {
-            return Err(AddressError::Malformed);
-        }
-        let (namespace, name) = path.split_once('/').unwrap_or((path, ""));
-        Ok(Self { owner: owner.to_owned(), key: Key::new(namespace, name)? })
+        let ReadAddress { address, snapshot } = text.parse()?;
+        snapshot.map_or(Ok(address), |name| Err(AddressError::UnexpectedSnapshot(name)))
     }
 }
 

@@ -3,17 +3,20 @@
 //! A snapshot is an ordinary shared object in `_snapshots`. Its value holds certified heads and the proofs
 //! of every record under them, so replicas keep no extra state. Retention spares the versions that it lists.
 
+mod address;
 mod create;
 mod export;
 mod format;
 mod successions;
 mod verify;
+mod view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
+pub use address::ReadAddress;
 pub use export::{EXPORT_FORMAT, ExportSummary};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -22,6 +25,7 @@ use jesper_types::{Hash, Key, KeyRange, LabId, RecordHeader, SNAPSHOTS_NAMESPACE
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 pub use verify::{ExportReader, ExportedObject};
+pub use view::ObjectView;
 
 use self::format::SnapshotIndex;
 use crate::{Client, Metadata, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
@@ -108,11 +112,15 @@ impl Snapshot {
         &self.0.info
     }
 
+    /// Reads the size and metadata of the version of `key` in this snapshot.
+    pub async fn get_info(&self, key: &Key) -> ObjectResult<ObjectInfo> {
+        let info = self.list(KeyRange::point(key.as_bytes())).try_next().await?;
+        info.ok_or_else(|| ObjectError::from_missing_state(key.clone(), MissingState::Absent, 0))
+    }
+
     /// Reads the version of `key` in this snapshot.
     pub async fn get(&self, key: &Key) -> ObjectResult<Object> {
-        let Some(info) = self.list(KeyRange::point(key.as_bytes())).try_next().await? else {
-            return Err(ObjectError::from_missing_state(key.clone(), MissingState::Absent, 0));
-        };
+        let info = self.get_info(key).await?;
         let mut object = self.0.client.open_object(info).await.map_err(ObjectError::into_snapshot_error)?;
         object.is_stale |= self.0.is_stale.load(Ordering::Relaxed);
         Ok(object)

@@ -12,10 +12,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use super::{
-    native::WRITABLE_PATHS,
-    tracer::{duplicate_descriptor, open_pidfd},
-};
+use super::tracer::{duplicate_descriptor, open_pidfd};
 
 /// The charge of a socket without a descriptor, whose data can still be queued: about Linux's default send buffer.
 const UNREACHABLE_SOCKET_BYTES: u64 = 256 << 10;
@@ -38,10 +35,10 @@ pub(super) type SocketLock = Arc<Mutex<()>>;
 pub(super) const BINDING_CALLS: [libc::c_long; 2] = [libc::SYS_bind, libc::SYS_listen];
 
 /// `pids` are the task's processes, with parents before their children.
-pub(super) fn measure_kernel_memory(pids: &[u32], socket_lock: &SocketLock) -> u64 {
+pub(super) fn measure_kernel_memory(pids: &[u32], tmpfs_paths: &[&str], socket_lock: &SocketLock) -> u64 {
     // Bubblewrap's two processes can still see the host's file systems.
     let count_inodes = |path| pids.iter().skip(2).find_map(|&pid| count_task_inodes(pid, path)).unwrap_or(0);
-    WRITABLE_PATHS.into_iter().map(count_inodes).sum::<u64>() * INODE_BYTES
+    tmpfs_paths.iter().copied().map(count_inodes).sum::<u64>() * INODE_BYTES
         + measure_socket_memory(pids, socket_lock)
 }
 

@@ -1,5 +1,5 @@
 //! The two sandboxes. A task sees its read-only mounts and nothing else of the node: no network,
-//! no keys and no data. Its standard output is the result and its standard error is the log.
+//! no keys and no data. Its result is its standard output or its files, and its standard error is the log.
 
 mod background;
 mod compiler;
@@ -10,6 +10,7 @@ mod module_cache;
 mod native;
 mod process_tree;
 mod result_files;
+mod scratch;
 mod seccomp;
 mod stacks;
 mod tracer;
@@ -27,6 +28,8 @@ pub use compiler::run_compiler_if_requested;
 pub use file_status::{MountIndex, MountedFiles};
 pub use native::NativeSandbox;
 pub(crate) use native::{DEFAULT_PATH, is_system_path};
+pub(crate) use result_files::MAX_OUTPUT_FILES;
+pub use scratch::ScratchDirectory;
 pub use wasi::WasiSandbox;
 
 /// A log keeps this many of its last bytes.
@@ -44,6 +47,15 @@ pub struct TaskLimits {
     pub fuel: u64,
 }
 
+/// What a native task reserves on its worker, in addition to its [`TaskLimits`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TaskResources {
+    /// The number of the worker's slots that the task takes.
+    pub cpu_count: u32,
+    /// The disk space of `/output`, `/tmp` and `/scratch` together. With 0, the first two are in memory.
+    pub scratch_bytes: u64,
+}
+
 /// Everything that a run can observe.
 #[derive(Clone, Debug, Default)]
 pub struct Invocation {
@@ -58,6 +70,9 @@ pub struct Invocation {
     pub limits: TaskLimits,
     /// Whether a native command succeeds although it leaves files in its working directory or home directory.
     pub discard_files: bool,
+    /// Whether the output of a native command is an archive of its working directory. Standard output is then logged.
+    pub saves_files: bool,
+    pub scratch: Option<Arc<ScratchDirectory>>,
 }
 
 #[derive(Debug)]
@@ -90,20 +105,30 @@ pub enum TaskError {
     #[error("compiling the module exceeded the memory limit (--mem)")]
     CompilerMemoryLimit,
     #[error(
-        "the program exited, but an idle background process kept standard output open, so the output may be incomplete; \
+        "the program exited, but an idle background process kept standard output or an output file open, so the output may be incomplete; \
         `wait` for that process, kill it, or start it as `(COMMAND) >/dev/null 2>&1 &`"
     )]
     BackgroundOutput,
     #[error(
-        "the program left the file {0:?}, but only standard output is saved; \
-        print the results, keep temporary files in /tmp, or pass --discard-files"
+        "the program left the file {0:?}, which is not saved; pass --output-prefix to save the files of /output, \
+        keep temporary files in /tmp, or pass --discard-files"
     )]
     UnsavedFile(String),
+    #[error("the files of /output cannot be saved: {0}")]
+    OutputFiles(String),
+    #[error("the disk limit (--scratch) was exceeded: {0}")]
+    ScratchLimit(String),
 }
 
 impl TaskLimits {
     pub fn get_timeout(&self) -> Duration {
         Duration::from_millis(self.time_ms)
+    }
+}
+
+impl Default for TaskResources {
+    fn default() -> Self {
+        Self { cpu_count: 1, scratch_bytes: 0 }
     }
 }
 

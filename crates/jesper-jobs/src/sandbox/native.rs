@@ -6,6 +6,7 @@ use std::{
     os::fd::AsRawFd,
     path::{Path, PathBuf},
     process::Command,
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,7 +17,10 @@ use super::{
     background::BackgroundMonitor,
     kernel_memory::{SocketLock, measure_kernel_memory},
     process_tree::measure_process_tree,
-    result_files::{HOME_DIRECTORY, WORKING_DIRECTORY, find_result_file},
+    result_files::{
+        HOME_DIRECTORY, WORKING_DIRECTORY, archive_working_directory, find_result_file, has_open_output_file,
+    },
+    scratch::SCRATCH_PATHS,
     seccomp::{create_filter_file, create_tracing_filter_file},
     tracer::{TracedProcess, spawn_traced},
 };
@@ -44,7 +48,7 @@ const SYSTEM_PATHS: [&str; 12] = [
     "/etc/alternatives",
     "/etc/ld.so.cache",
 ];
-pub(super) const WRITABLE_PATHS: [&str; 4] = [WORKING_DIRECTORY, HOME_DIRECTORY, "/tmp", "/dev/shm"];
+const WRITABLE_PATHS: [&str; 4] = [WORKING_DIRECTORY, HOME_DIRECTORY, "/tmp", "/dev/shm"];
 
 const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
     --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev \
@@ -123,7 +127,11 @@ impl NativeSandbox {
         capture.finish_execution(self.supervise_command(&invocation, &capture).await)
     }
 
-    async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
+    async fn supervise_command(
+        &self,
+        invocation: &Invocation,
+        capture: &Arc<Capture>,
+    ) -> Result<(), TaskError> {
         let socket_lock = SocketLock::default();
         let process = spawn_traced(
             self.build_command(invocation),
@@ -142,10 +150,11 @@ impl NativeSandbox {
         };
         let run = async {
             let read_stdout = async {
-                copy_pipe(stdout, capture, Capture::append_output).await?;
+                let append =
+                    if invocation.saves_files { Capture::append_log } else { Capture::append_output };
+                copy_pipe(stdout, capture, append).await?;
                 // If the program has succeeded, the sandbox and its files exist until the exit pipe is closed.
-                let files_status =
-                    if invocation.discard_files { Ok(()) } else { require_no_files(pid).await };
+                let files_status = collect_files(pid, invocation, capture).await;
                 drop(exit_pipe);
                 Ok(files_status)
             };
@@ -164,10 +173,17 @@ impl NativeSandbox {
             }
             Err(TaskError::TimeLimit)
         };
+        let watch_scratch = async {
+            match &invocation.scratch {
+                Some(scratch) => scratch.wait_for_excess(pid, MAX_SANDBOX_THREADS).await,
+                None => std::future::pending().await,
+            }
+        };
         tokio::select! {
+            error = watch_scratch => Err(error),
             status = run => status,
             () = monitor.wait_until_idle(|| capture.get_output_length()) => Err(TaskError::BackgroundOutput),
-            error = wait_for_excess_usage(pid, invocation.limits.memory_bytes, socket_lock) => Err(error),
+            error = wait_for_excess_usage(pid, invocation, socket_lock) => Err(error),
             status = time_out => status,
         }
     }
@@ -191,14 +207,21 @@ impl NativeSandbox {
         for (host_path, guest_path) in &invocation.mounts {
             command.arg("--ro-bind").arg(host_path).arg(guest_path);
         }
-        for path in WRITABLE_PATHS {
+        for path in list_tmpfs_paths(invocation) {
             command.args(["--size", &memory_bytes, "--tmpfs", path]);
+        }
+        let mut max_file_bytes = invocation.limits.memory_bytes;
+        if let Some(scratch) = &invocation.scratch {
+            max_file_bytes = max_file_bytes.max(scratch.max_bytes);
+            for path in SCRATCH_PATHS {
+                command.arg("--bind").arg(scratch.get_host_path(path)).arg(path);
+            }
         }
         command.args(["--remount-ro", "/dev", "--remount-ro", "/", "--chdir", WORKING_DIRECTORY]);
         command.args(["--", "/bin/sh", "-c", SUPERVISOR_SCRIPT, "sh", "/usr/bin/prlimit", "--core=0"]);
         command.args([
             format!("--data={memory_bytes}"),
-            format!("--fsize={memory_bytes}"),
+            format!("--fsize={max_file_bytes}"),
             format!("--nproc={MAX_SANDBOX_THREADS}"),
             format!("--nofile={MAX_OPEN_FILES}"),
         ]);
@@ -219,8 +242,34 @@ pub(crate) fn is_system_path(path: &Path) -> bool {
     SYSTEM_PATHS.iter().any(|system_path| path.starts_with(system_path))
 }
 
-async fn require_no_files(pid: u32) -> Result<(), TaskError> {
-    match run_blocking(move || find_result_file(pid)).await {
+fn list_tmpfs_paths(invocation: &Invocation) -> Vec<&'static str> {
+    WRITABLE_PATHS
+        .into_iter()
+        .filter(|path| invocation.scratch.is_none() || !SCRATCH_PATHS.contains(path))
+        .collect()
+}
+
+/// Archives the files that the task saves, and fails if it leaves others without consent.
+async fn collect_files(pid: u32, invocation: &Invocation, capture: &Arc<Capture>) -> Result<(), TaskError> {
+    if invocation.saves_files {
+        while run_blocking(move || has_open_output_file(pid, MAX_SANDBOX_THREADS)).await {
+            tokio::time::sleep(USAGE_POLL_INTERVAL).await;
+        }
+        let capture = capture.clone();
+        run_blocking(move || archive_working_directory(pid, &capture)).await?;
+    }
+    if let Some(scratch) = &invocation.scratch {
+        scratch.check_usage(pid, MAX_SANDBOX_THREADS).await?;
+    }
+    match (invocation.discard_files, invocation.saves_files) {
+        (true, _) => Ok(()),
+        (false, true) => require_no_files(pid, &[HOME_DIRECTORY]).await,
+        (false, false) => require_no_files(pid, &[WORKING_DIRECTORY, HOME_DIRECTORY]).await,
+    }
+}
+
+async fn require_no_files(pid: u32, directories: &'static [&str]) -> Result<(), TaskError> {
+    match run_blocking(move || find_result_file(pid, directories)).await {
         Ok(None) => Ok(()),
         Ok(Some(path)) => Err(TaskError::UnsavedFile(path.display().to_string())),
         Err(error) => {
@@ -242,14 +291,14 @@ async fn copy_pipe(
     Ok(())
 }
 
-async fn wait_for_excess_usage(pid: u32, memory_limit: u64, socket_lock: SocketLock) -> TaskError {
+async fn wait_for_excess_usage(pid: u32, invocation: &Invocation, socket_lock: SocketLock) -> TaskError {
     let mut previous_kernel_bytes = 0;
     loop {
         tokio::time::sleep(USAGE_POLL_INTERVAL).await;
-        let socket_lock = socket_lock.clone();
+        let (socket_lock, tmpfs_paths) = (socket_lock.clone(), list_tmpfs_paths(invocation));
         let measure_usage = move || {
             let usage = measure_process_tree(pid, MAX_SANDBOX_THREADS);
-            (measure_kernel_memory(&usage.pids, &socket_lock), usage)
+            (measure_kernel_memory(&usage.pids, &tmpfs_paths, &socket_lock), usage)
         };
         let (kernel_bytes, mut usage) = tokio::task::spawn_blocking(measure_usage).await.unwrap_or_default();
         // One measurement overestimates the sockets that are opened, closed or inherited during it.
@@ -257,7 +306,7 @@ async fn wait_for_excess_usage(pid: u32, memory_limit: u64, socket_lock: SocketL
         if usage.thread_count > MAX_SANDBOX_THREADS {
             return TaskError::ThreadLimit;
         }
-        if usage.memory_bytes > memory_limit {
+        if usage.memory_bytes > invocation.limits.memory_bytes {
             return TaskError::MemoryLimit;
         }
     }

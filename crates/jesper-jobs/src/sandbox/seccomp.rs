@@ -8,7 +8,9 @@ use seccompiler::{
 
 use super::{file_status::STATUS_CALLS, kernel_memory::BINDING_CALLS, listing::LISTING_CALLS};
 
-const DENIED_SYSCALLS: [i64; 12] = [
+const DENIED_SYSCALLS: [i64; 13] = [
+    // Disk space that is taken faster than the node polls it.
+    libc::SYS_fallocate,
     // Memory that belongs to no process.
     libc::SYS_memfd_create,
     libc::SYS_memfd_secret,

@@ -10,18 +10,19 @@ use std::{
 use futures::TryStreamExt;
 use jesper_types::{JobId, LabId, Signed, WorkResult, wire::Condition};
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
+use tokio::{sync::Semaphore, task::JoinSet};
 
 use super::{Scheduler, activity::JobActivity, workers::WorkerPool};
 use crate::{
-    JobError, JobProgress, Result,
+    JobClient, JobError, JobProgress, Result,
     backoff::compute_backoff,
     spec::{AcceptancePolicy, JobSpec},
-    store::{JobOutcome, JobRecord, JobSummary},
+    store::{JobOutcome, JobRecord, JobStore, JobSummary, get_result_range},
 };
 
 /// A queue record is kept this long for the summary of its submission, which is written after it.
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_FILE_SAVES: usize = 64;
 
 /// The state that a job's tasks share.
 pub(super) struct JobRun {
@@ -34,6 +35,11 @@ pub(super) struct JobRun {
     pub unsaved_exclusions: Mutex<HashMap<LabId, Signed<WorkResult>>>,
     /// The tasks on which labs disagreed under an earlier scheduler or submission.
     pub disputed_indexes: HashSet<u32>,
+    /// The accepted results whose files an earlier scheduler has not finished saving.
+    pub unsaved_results: HashMap<u32, WorkResult>,
+    /// That of [`JobSpec::hash_common_settings`].
+    pub common_hash: blake3::Hash,
+    pub file_permits: Semaphore,
     pub progress: Arc<Mutex<JobProgress>>,
     pub activity: Arc<JobActivity>,
 }
@@ -64,6 +70,9 @@ pub(super) async fn run_job(
     })
     .await;
     scheduler.reload_queue();
+    // The notification makes this node drop the job's future.
+    let jobs = JobClient { store: scheduler.store.clone() };
+    tokio::spawn(async move { jobs.notify_schedulers().await });
 }
 
 /// Retries `operation` with backoff, and shows its last error as the job's waiting reason.
@@ -94,14 +103,31 @@ async fn complete_job(
     progress: &Arc<Mutex<JobProgress>>,
     activity: &Arc<JobActivity>,
 ) -> Result<()> {
-    let loading = activity.start_operation();
+    let mut loading = Some(activity.start_operation());
     let store = &scheduler.store;
     let Some((summary, summary_version)) = read_open_summary(scheduler, id).await? else {
         return Ok(());
     };
-    let Some((spec, _)) = store.read_record::<JobSpec>(JobRecord::Spec(id)).await? else { return Ok(()) };
-    let mut finished: HashSet<u32> =
-        store.list_receipts(id).map_ok(|receipt| receipt.result().task.index).try_collect().await?;
+    let Some((spec, spec_header)) = store.read_record_with_header::<JobSpec>(JobRecord::Spec(id)).await?
+    else {
+        return Ok(());
+    };
+    let save_outcome = async |error| {
+        let progress = JobProgress { running_count: 0, waiting_reason: None, ..*progress.lock() };
+        let summary = JobSummary { outcome: Some(JobOutcome { progress, error }), ..summary.clone() };
+        store.write_record(JobRecord::Summary(id), &summary, Condition::Version(summary_version)).await
+    };
+    if spec.extension.deferral.is_some() {
+        // A job that waits counts as blocked, so that its predecessors can start.
+        loading = None;
+        activity.record_refusal();
+    }
+    let spec = match Box::pin(scheduler.prepare_spec(id, spec, spec_header.author, progress)).await {
+        Err(error) if !error.is_transient() => return save_outcome(Some(error.to_string())).await,
+        result => result?,
+    };
+    let loading = loading.unwrap_or_else(|| activity.start_operation());
+    let (mut finished, unsaved_results) = list_accepted_tasks(store, id, &spec).await?;
     let accepted_count = finished.len() as u64;
     finished.extend(
         store
@@ -121,6 +147,7 @@ async fn complete_job(
     let workers = WorkerPool::new(
         store.client.records().clone(),
         summary.options.max_parallel,
+        &spec.extension,
         store.list_excluded_labs(id).await?,
         has_reruns.then(|| (scheduler.candidates.clone(), id)),
     );
@@ -128,7 +155,10 @@ async fn complete_job(
     let run = Arc::new(JobRun {
         scheduler: scheduler.clone(),
         id,
-        summary,
+        summary: summary.clone(),
+        unsaved_results,
+        common_hash: spec.hash_common_settings(),
+        file_permits: Semaphore::new(MAX_CONCURRENT_FILE_SAVES),
         spec,
         workers,
         unsaved_exclusions: Mutex::default(),
@@ -136,15 +166,43 @@ async fn complete_job(
         progress: progress.clone(),
         activity: activity.clone(),
     });
+    if summary.skip_existing {
+        finished.extend(store.list_indexes(JobRecord::Skipped(id, 0)).await?);
+        let started_indexes = finished.iter().chain(run.unsaved_results.keys()).copied().collect();
+        finished.extend(Box::pin(run.skip_current_tasks(&started_indexes)).await?);
+    }
     drop(loading);
     let error = run_tasks(&run, finished).await.err().map(|abort| abort.0);
     let _saving = activity.start_operation();
     // An abort stops the tasks that were saving them.
     run.save_exclusions().await;
-    let final_progress = JobProgress { running_count: 0, waiting_reason: None, ..*progress.lock() };
-    let summary =
-        JobSummary { outcome: Some(JobOutcome { progress: final_progress, error }), ..run.summary.clone() };
-    store.write_record(JobRecord::Summary(id), &summary, Condition::Version(summary_version)).await
+    if error.is_none() && run.spec.extension.output_prefix.is_some() {
+        store.purge_range(id, get_result_range("output", id), false).await?;
+    }
+    save_outcome(error).await
+}
+
+/// Returns the tasks that are accepted and saved, and the accepted results whose files are not saved yet.
+async fn list_accepted_tasks(
+    store: &JobStore,
+    id: JobId,
+    spec: &JobSpec,
+) -> Result<(HashSet<u32>, HashMap<u32, WorkResult>)> {
+    let saved_indexes = match spec.extension.output_prefix {
+        Some(_) => Some(HashSet::<u32>::from_iter(store.list_indexes(JobRecord::Files(id, 0)).await?)),
+        None => None,
+    };
+    let (mut indexes, mut unsaved_results, mut receipts) =
+        (HashSet::new(), HashMap::new(), store.list_receipts(id));
+    while let Some(receipt) = receipts.try_next().await? {
+        let index = receipt.result().task.index;
+        if saved_indexes.as_ref().is_none_or(|saved_indexes| saved_indexes.contains(&index)) {
+            indexes.insert(index);
+        } else {
+            unsaved_results.insert(index, *receipt.result());
+        }
+    }
+    Ok((indexes, unsaved_results))
 }
 
 async fn run_tasks(run: &Arc<JobRun>, finished: HashSet<u32>) -> Result<(), JobAbort> {

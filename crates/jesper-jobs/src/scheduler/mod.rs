@@ -5,7 +5,9 @@
 mod activity;
 mod candidates;
 mod job;
+mod start;
 mod task;
+mod task_files;
 mod workers;
 
 use std::{
@@ -62,6 +64,8 @@ pub(crate) struct Scheduler {
     /// The time at which each queued job was last replaced by another one.
     suspension_times: Mutex<HashMap<JobId, Instant>>,
     queue_changed: Notify,
+    /// Wakes the jobs that wait for their predecessors.
+    job_ended: Notify,
     has_queue_read_failed: AtomicBool,
 }
 
@@ -104,6 +108,7 @@ impl Scheduler {
             candidates: Arc::default(),
             suspension_times: Mutex::default(),
             queue_changed: Notify::new(),
+            job_ended: Notify::new(),
             has_queue_read_failed: AtomicBool::new(false),
         })
     }
@@ -122,6 +127,7 @@ impl Scheduler {
 
     pub fn reload_queue(&self) {
         self.queue_changed.notify_one();
+        self.job_ended.notify_waiters();
     }
 
     /// Starts each running job again from its saved receipts.

@@ -40,7 +40,7 @@ const NONDETERMINISM_ADVICE: &str = "labs return different outputs, so the progr
 enum Run {
     Succeeded(Box<VerifiedResult>),
     Failed(FailedRun),
-    AlreadyAccepted,
+    AlreadyAccepted(Box<WorkResult>),
 }
 
 /// The circumstances at the start of a run.
@@ -100,6 +100,10 @@ impl JobRun {
 
     async fn run_attempts(&self, task: SubmittedTask) -> Result<(), JobAbort> {
         let index = task.index;
+        if let Some(accepted) = self.unsaved_results.get(&index) {
+            let _operation = self.activity.start_operation();
+            return self.finish_task(accepted, None).await;
+        }
         // An earlier scheduler or submission may have exceeded the limit.
         self.check_exclusion_limit()?;
         let (mut unconfirmed, mut failed_labs) = (UnconfirmedResults::default(), Vec::new());
@@ -131,7 +135,7 @@ impl JobRun {
             let (run, start) = self.lease_task(index, placement, &needs_output).await;
             let _operation = self.activity.start_operation();
             let verdict = match (run, &self.spec.policy) {
-                (Run::AlreadyAccepted, _) => break,
+                (Run::AlreadyAccepted(accepted), _) => return self.finish_task(&accepted, None).await,
                 (Run::Failed(failure), _) => {
                     self.workers.record_run(failure.worker, true);
                     Verdict::Reject(failure)
@@ -144,15 +148,16 @@ impl JobRun {
                 }
             };
             self.scheduler.candidates.set_candidates(task, &unconfirmed.candidates);
+            let verdict = self.reject_invalid_archive(verdict).await;
             match verdict {
                 Verdict::NeedsAnotherLab => {}
                 Verdict::Accept { run, is_confirmed } => {
                     retry_until_success(&self.progress, || self.scheduler.acceptor.save_output(&run)).await;
-                    retry_until_success(&self.progress, || {
+                    let outcome = retry_until_success(&self.progress, || {
                         self.scheduler.acceptor.save_receipt(&run, is_confirmed)
                     })
                     .await;
-                    break;
+                    return self.finish_task(outcome.receipt.result(), Some(&run)).await;
                 }
                 Verdict::Reject(failure) => {
                     failed_labs.push(failure.worker.lab);
@@ -176,6 +181,22 @@ impl JobRun {
                 }
             }
         }
+    }
+
+    async fn reject_invalid_archive(&self, verdict: Verdict) -> Verdict {
+        let Verdict::Accept { run, .. } = &verdict else { return verdict };
+        let Some(cause) = Box::pin(self.find_archive_error(run)).await else { return verdict };
+        self.workers.record_run(run.result.worker, true);
+        Verdict::Reject(FailedRun {
+            worker: run.result.worker,
+            cause,
+            log: run.log.clone(),
+            is_disagreement: false,
+        })
+    }
+
+    async fn finish_task(&self, accepted: &WorkResult, run: Option<&VerifiedResult>) -> Result<(), JobAbort> {
+        Box::pin(self.save_files(accepted, run)).await?;
         let mut progress = self.progress.lock();
         progress.accepted_count += 1;
         progress.waiting_reason = None;
@@ -193,14 +214,13 @@ impl JobRun {
     }
 
     fn create_lease(&self, index: u32) -> Lease {
-        let task_input = self.spec.task_inputs.get(index as usize).cloned();
         Lease {
-            lease_id: rand::random(),
-            job: self.summary.header.clone(),
-            index,
-            definition: self.spec.definition.clone(),
-            task_input,
+            task_input: self.spec.task_inputs.get(index as usize).cloned(),
             discard_files: self.summary.discard_files,
+            saves_files: self.spec.extension.output_prefix.is_some(),
+            resources: self.spec.extension.resources,
+            pinned_array: self.summary.has_open_array.then(|| self.spec.array.clone()),
+            ..Lease::new(self.summary.header.clone(), index, self.spec.definition.clone())
         }
     }
 
@@ -250,8 +270,8 @@ impl JobRun {
                 self.activity.record_refusal();
             }
             slot.release(result.as_ref().err());
-            if acceptor.find_recent_receipt(task).await.is_some() {
-                return (Run::AlreadyAccepted, start);
+            if let Some(receipt) = acceptor.find_recent_receipt(task).await {
+                return (Run::AlreadyAccepted(Box::new(*receipt.result())), start);
             }
             let error = match result.and_then(|delivered| delivered.verify_signature(client)) {
                 Ok(run) => return (Run::Succeeded(Box::new(run)), start),
@@ -316,12 +336,14 @@ impl JobRun {
                 })
                 .await;
             }
-            if candidates.len() + 1 < MAX_DISAGREEING_LABS {
+            let lab_count =
+                self.workers.count_selected_labs().unwrap_or(usize::MAX).clamp(2, MAX_DISAGREEING_LABS);
+            if candidates.len() + 1 < lab_count {
                 candidates.push(run.copy_without_output());
                 return Ok(Verdict::NeedsAnotherLab);
             }
             candidates.clear();
-            let cause = format!("{MAX_DISAGREEING_LABS} labs returned different outputs");
+            let cause = format!("{lab_count} labs returned different outputs");
             return Ok(Verdict::Reject(FailedRun {
                 worker,
                 cause,
@@ -389,7 +411,7 @@ impl JobRun {
             .program
             .files
             .extend(program.files.into_iter().filter(|file| !is_replaced(&file.path)));
-        lease.discard_files = true;
+        (lease.discard_files, lease.saves_files) = (true, false);
         let support = executor.check_support(&lease.definition).await;
         support.map_err(|error| {
             JobAbort(format!("the requester's own node cannot run the validator: {error}"))

@@ -19,7 +19,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 
 use super::candidates::CandidateTable;
-use crate::{backoff::compute_backoff, dispatch::LeaseError};
+use crate::{backoff::compute_backoff, dispatch::LeaseError, spec::SpecExtension};
 
 /// One lab holds at most `max_parallel / LAB_SHARE_DIVISOR` of a job's leases.
 const LAB_SHARE_DIVISOR: u32 = 3;
@@ -32,6 +32,9 @@ const MAX_WAITING_RERUNS: usize = 32;
 pub(super) struct WorkerPool {
     client: RecordClient,
     max_leases_per_lab: u32,
+    /// The only labs that may run tasks. It is empty if all may.
+    selected_labs: Vec<LabId>,
+    cpu_count: u32,
     state: Mutex<PoolState>,
     slot_released: Notify,
     /// Separate from `slot_released`, whose notification a paused first run would consume.
@@ -117,6 +120,7 @@ impl WorkerPool {
     pub fn new(
         client: RecordClient,
         max_parallel: u32,
+        extension: &SpecExtension,
         excluded_labs: Vec<LabId>,
         candidate_table: Option<(Arc<CandidateTable>, JobId)>,
     ) -> Self {
@@ -127,7 +131,12 @@ impl WorkerPool {
         });
         Self {
             client,
-            max_leases_per_lab: max_parallel.div_ceil(LAB_SHARE_DIVISOR),
+            max_leases_per_lab: max_parallel.div_ceil(match extension.labs.len() {
+                0 => LAB_SHARE_DIVISOR,
+                lab_count => LAB_SHARE_DIVISOR.min(lab_count as u32),
+            }),
+            selected_labs: extension.labs.clone(),
+            cpu_count: extension.resources.cpu_count.max(1),
             state,
             slot_released: Notify::new(),
             rerun_slot_released: Notify::new(),
@@ -192,7 +201,18 @@ impl WorkerPool {
 
     /// Returns whether more than a third of the labs are excluded.
     pub fn exceeds_exclusion_limit(&self) -> bool {
-        self.state.lock().excluded_labs.len() > self.client.get_membership().list_labs().count() / 3
+        let lab_count = match self.selected_labs.len() {
+            0 => self.client.get_membership().list_labs().count(),
+            lab_count => lab_count,
+        };
+        self.state.lock().excluded_labs.len() > lab_count / 3
+    }
+
+    /// Returns how many labs of `--labs` are not excluded.
+    pub fn count_selected_labs(&self) -> Option<usize> {
+        let state = self.state.lock();
+        let labs = self.selected_labs.iter().filter(|lab| !state.excluded_labs.contains(lab));
+        (!self.selected_labs.is_empty()).then(|| labs.count())
     }
 
     fn notify_waiting_tasks(&self) {
@@ -206,6 +226,7 @@ impl WorkerPool {
             state.candidates = membership
                 .list_nodes()
                 .filter(|node| node.lab != self.client.lab() && membership.is_active(node))
+                .filter(|node| self.selected_labs.is_empty() || self.selected_labs.contains(&node.lab))
                 .collect();
             state.candidates.shuffle(&mut rand::rng());
         }
@@ -301,6 +322,7 @@ impl NodeState {
 
 impl Slot<'_> {
     pub fn set_slot_count(&self, slot_count: u32) {
+        let slot_count = slot_count / self.pool.cpu_count;
         let previous = std::mem::replace(
             &mut self.pool.state.lock().nodes.entry(self.node).or_default().slot_count,
             slot_count,

@@ -28,7 +28,7 @@ use crate::{
     archive::{ENTRY_OVERHEAD_BYTES, unpack_archive},
     error::is_out_of_space,
     run_blocking,
-    sandbox::{FIXED_FILE_TIME_SECONDS, MountIndex},
+    sandbox::{FIXED_FILE_TIME_SECONDS, MountIndex, ScratchDirectory},
     spec::validate_paths,
 };
 
@@ -85,6 +85,17 @@ impl MountCache {
         Ok((path, mount))
     }
 
+    /// Returns an empty directory, and the handle that reserves its `byte_count` bytes of the cache.
+    pub fn create_scratch(&self, byte_count: u64) -> Result<(ScratchDirectory, Arc<Mount>)> {
+        let reservation = self.reserve_space(rand::random(), byte_count, Duration::ZERO).map_err(|_| {
+            JobError::Unavailable(format!(
+                "--scratch of {byte_count} bytes does not fit in the free part of max_cache_bytes = {}",
+                self.max_bytes
+            ))
+        })?;
+        Ok((ScratchDirectory::create(&self.directory, byte_count)?, reservation))
+    }
+
     pub fn remove_expired(&self) {
         let now = Instant::now();
         self.entries
@@ -107,7 +118,11 @@ impl MountCache {
                 (archive.file.size.saturating_add(archive.unpacked_bytes), ENVIRONMENT_RETENTION)
             }
         };
-        let (cache_key, new_expiry) = (hash_value(&encode(&content)), Instant::now() + retention);
+        self.reserve_space(hash_value(&encode(&content)), byte_count, retention)
+    }
+
+    fn reserve_space(&self, cache_key: Hash, byte_count: u64, retention: Duration) -> Result<Arc<Mount>> {
+        let new_expiry = Instant::now() + retention;
         let mut entries = self.entries.lock();
         if let Some((mount, expires_at)) = entries.get_mut(&cache_key) {
             *expires_at = new_expiry;

@@ -84,8 +84,10 @@ impl Executor {
     async fn run_in_sandbox(&self, lease: &Lease, stdin: Bytes) -> Result<Execution> {
         let TaskDefinition { program, variables, inputs, environment, limits } = &lease.definition;
         // The last value of a name applies. A WASI module would find the first.
-        let (mut variables, mut names) =
-            ([variables.clone(), list_task_variables(lease)].concat(), HashSet::new());
+        let (mut variables, mut names) = (
+            [list_default_variables(lease), variables.clone(), list_task_variables(lease)].concat(),
+            HashSet::new(),
+        );
         variables.reverse();
         variables.retain(|(name, _)| names.insert(name.clone()));
         variables.reverse();
@@ -95,6 +97,7 @@ impl Executor {
             stdin,
             limits: *limits,
             discard_files: lease.discard_files,
+            saves_files: lease.saves_files,
             ..Invocation::default()
         };
         let mut contents = Vec::new();
@@ -117,6 +120,11 @@ impl Executor {
             invocation.mounts.push((host_path, guest_path));
             held_mounts.push(mount);
         }
+        if program.runtime == Runtime::Native && lease.resources.scratch_bytes > 0 {
+            let (scratch, reservation) = self.cache.create_scratch(lease.resources.scratch_bytes)?;
+            invocation.scratch = Some(scratch.into());
+            held_mounts.push(reservation);
+        }
         let module = match &program.runtime {
             Runtime::Native => return Ok(self.get_native_sandbox().await?.run_command(invocation).await),
             Runtime::InlineWasi(module) => module.clone(),
@@ -128,8 +136,15 @@ impl Executor {
     }
 }
 
+/// The job's own variables override these.
+fn list_default_variables(lease: &Lease) -> Vec<(String, String)> {
+    let cpu_count = lease.resources.cpu_count;
+    Vec::from_iter((cpu_count > 1).then(|| ("OMP_NUM_THREADS".into(), cpu_count.to_string())))
+}
+
 fn list_task_variables(lease: &Lease) -> Vec<(String, String)> {
-    let (task_count, (min_index, max_index)) = (lease.job.array.count_tasks(), lease.job.array.get_bounds());
+    let array = lease.pinned_array.as_ref().unwrap_or(&lease.job.array);
+    let (task_count, (min_index, max_index)) = (array.count_tasks(), array.get_bounds());
     let mut variables = vec![
         ("JESPER_TASK_INDEX".into(), lease.index.to_string()),
         ("SLURM_ARRAY_TASK_ID".into(), lease.index.to_string()),
@@ -137,8 +152,10 @@ fn list_task_variables(lease: &Lease) -> Vec<(String, String)> {
         ("SLURM_ARRAY_TASK_COUNT".into(), task_count.to_string()),
         ("SLURM_ARRAY_TASK_MIN".into(), min_index.to_string()),
         ("SLURM_ARRAY_TASK_MAX".into(), max_index.to_string()),
-        ("SLURM_ARRAY_TASK_STEP".into(), lease.job.array.get_step().to_string()),
+        ("SLURM_ARRAY_TASK_STEP".into(), array.get_step().to_string()),
     ];
+    let cpu_count = lease.resources.cpu_count;
+    variables.extend((cpu_count > 1).then(|| ("SLURM_CPUS_PER_TASK".into(), cpu_count.to_string())));
     variables.extend(
         lease.task_input.iter().map(|input| ("JESPER_TASK_INPUT".into(), format!("/task/{}", input.path))),
     );

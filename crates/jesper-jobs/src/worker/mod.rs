@@ -103,7 +103,8 @@ impl Worker {
         if let Err(error) = self.check_admission(requester.lab, &lease).await {
             return Ok(self.create_reply(LeaseState::Declined(error.to_string())));
         }
-        let Ok(Ok(slot)) = timeout(SLOT_TIMEOUT, self.slots.clone().acquire_owned()).await else {
+        let slots = self.slots.clone().acquire_many_owned(lease.resources.cpu_count);
+        let Ok(Ok(slot)) = timeout(SLOT_TIMEOUT, slots).await else {
             return Ok(self.create_reply(LeaseState::Busy));
         };
         let lease_key = (requester, lease.lease_id);
@@ -170,6 +171,12 @@ impl Worker {
     async fn check_admission(self: &Arc<Self>, requester: LabId, lease: &Lease) -> Result<()> {
         if self.slot_count == 0 || requester == self.client.lab() {
             return Err(JobError::Denied("the node offers no task slots to this lab".into()));
+        }
+        if !(1..=self.slot_count).contains(&lease.resources.cpu_count) {
+            return Err(JobError::Unavailable(format!(
+                "--cpus is {}, but the node has {} slots",
+                lease.resources.cpu_count, self.slot_count
+            )));
         }
         if !lease.job.array.contains(lease.index) {
             return Err(JobError::Invalid(format!("index {} is not in the job's array", lease.index)));

@@ -1,13 +1,12 @@
 //! `jesper job`: submits and inspects the lab's batch jobs.
 
-mod definition;
-mod directives;
 mod result_directory;
 mod results;
+mod saved_files;
 mod status;
 
 use anyhow::Result;
-use jesper_jobs::{JobClient, JobState};
+use jesper_jobs::{JobClient, JobDefinition, JobState};
 
 use crate::{
     context::{Context, block_on},
@@ -24,12 +23,13 @@ pub struct Arguments {
 enum Command {
     /// Run a job array on other labs' nodes and print its id
     ///
-    /// A task's standard output is its result and its standard error is its log. $JESPER_TASK_INDEX is
+    /// A task's standard output is its result and its standard error is its log. With --output-prefix,
+    /// the files in its working directory are its result, and both streams are its log. $JESPER_TASK_INDEX is
     /// its index. Submitting a failed or cancelled job again continues it. A script's #SBATCH lines are
     /// defaults for these flags.
     Submit {
         #[command(flatten)]
-        definition: Box<definition::JobDefinition>,
+        definition: Box<JobDefinition>,
         /// Wait for the job to end, and fail unless it completes
         #[arg(long, short = 'W')]
         wait: bool,
@@ -64,7 +64,10 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         let jobs = JobClient::new(context.connect()?);
         match arguments.command {
             Command::Submit { definition, wait } => {
-                let id = jobs.submit_job(&definition.into_request()?).await?;
+                let mut warnings = Vec::new();
+                let request = definition.into_request(&mut warnings)?;
+                warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+                let id = jobs.submit_job(&request).await?;
                 if !(wait && context.json) {
                     context
                         .print_result(&serde_json::json!({ "job_id": id.to_string() }), id)

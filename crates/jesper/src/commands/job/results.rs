@@ -2,21 +2,19 @@
 
 use std::{
     collections::BTreeSet,
-    future::ready,
     io::{self, Write},
     path::PathBuf,
 };
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_jobs::{JobClient, JobState, JobStatus, TaskArray};
-use jesper_types::{JobId, WorkReceipt, test_hooks::reach_pause_point};
+use jesper_jobs::{JobClient, TaskArray, TaskResult};
+use jesper_types::{WorkReceipt, test_hooks::reach_pause_point};
 use serde_json::json;
 
-use super::{result_directory::ResultDirectory, status::list_exclusions};
+use super::{result_directory::ResultDirectory, saved_files::write_saved_files, status::list_exclusions};
 use crate::{
     context::Context,
-    exit::ExitCode,
     output::{convert_stdout_error, escape_control_characters, print_json, print_line},
     rows::ignore_closed_stdout,
 };
@@ -36,7 +34,8 @@ pub struct TaskSelection {
 pub struct ResultArguments {
     #[command(flatten)]
     selection: TaskSelection,
-    /// Write each output to DIRECTORY/INDEX.out. It fails if outputs of another job would remain there
+    /// Write each output to DIRECTORY/INDEX.out, and fail if outputs of another job would remain there. For a job with
+    /// --output-prefix, download its files into DIRECTORY
     #[arg(long = "output", short, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
     /// Skip the tasks that have no result, or an unconfirmed one from a lab that returned a wrong output
@@ -47,71 +46,75 @@ pub struct ResultArguments {
 pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context: &Context) -> Result<()> {
     let ResultArguments { selection, output_directory, partial } = arguments;
     let id = jobs.resolve_job(&selection.job).await?;
-    let status = jobs.get_status(id).await?;
-    if status.state == JobState::Deleted {
-        return Err(ExitCode::Absent.with_message("the job was deleted"));
-    }
-    // A result that arrives between the two reads must not be counted without being checked.
-    let accepted_count = if partial { None } else { Some(count_results(jobs, id, &selection).await?) };
     for exclusion in list_exclusions(jobs, id).await? {
         eprintln!("{exclusion}");
     }
-    let suspect_tasks = jobs.list_suspect_tasks(id).await?;
-    let suspect_indexes = BTreeSet::from_iter(suspect_tasks.values().flatten().copied());
-    if let Some(accepted_count) = accepted_count {
-        require_all_results(&status, &selection, accepted_count, &suspect_indexes)?;
+    let results = jobs.list_results(id, selection.task.as_ref(), partial).await?;
+    if results.iter().any(|result| result.files.is_some()) {
+        return write_saved_files(jobs, &results, output_directory, context).await;
     }
-    // An excluded lab's receipt can be saved after `suspect_tasks` was read.
-    let is_suspect = |receipt: &WorkReceipt| {
-        suspect_indexes.contains(&receipt.result().task.index)
-            || (!receipt.acceptance.is_confirmed && suspect_tasks.contains_key(&receipt.result().worker.lab))
-    };
-    let is_selected =
-        |receipt: &WorkReceipt| selection.contains(receipt.result().task.index) && !is_suspect(receipt);
+    let indexes = BTreeSet::from_iter(results.iter().map(|result| result.index));
+    let is_selected = |receipt: &WorkReceipt| indexes.contains(&receipt.result().task.index);
+    let suspect_indexes = BTreeSet::from_iter(jobs.list_suspect_tasks(id).await?.into_values().flatten());
+    let is_suspect = |receipt: &WorkReceipt| suspect_indexes.contains(&receipt.result().task.index);
     let directory = match output_directory {
         Some(path) => Some(ResultDirectory::open(path, jobs, id, is_selected, is_suspect).await?),
         None => None,
     };
     // Returns the pieces that go to standard output.
-    let fetch_output = async |receipt: WorkReceipt| -> Result<_> {
+    let fetch_output = async |(result, receipt): (&TaskResult, &WorkReceipt)| -> Result<_> {
         let pieces = match &directory {
             Some(directory) => {
-                directory.stage_output(jobs, &receipt).await.map(|()| stream::empty().boxed())?
+                directory.stage_output(jobs, receipt).await.map(|()| stream::empty().boxed())?
             }
             None if context.json => stream::empty().boxed(),
-            None => jobs.open_output(&receipt).await?,
+            None => jobs.open_output(receipt).await?,
         };
-        Ok((pieces, receipt))
+        Ok((pieces, describe_result(jobs, result)))
     };
-    let receipts = jobs.list_receipts(id).try_filter(|receipt| ready(is_selected(receipt)));
-    let mut outputs = receipts.err_into().map_ok(&fetch_output).try_buffered(MAX_CONCURRENT_READS);
-    while let Some((mut pieces, receipt)) = outputs.try_next().await? {
+    let receipts = results.iter().filter_map(|result| Some((result, result.receipt.as_ref()?)));
+    let mut outputs = stream::iter(receipts).map(&fetch_output).buffered(MAX_CONCURRENT_READS);
+    while let Some((mut pieces, row)) = outputs.try_next().await? {
         reach_pause_point("after-job-output-fetch");
-        let result = receipt.result();
         while let Some(piece) = pieces.try_next().await? {
             io::stdout().write_all(&piece).map_err(convert_stdout_error)?;
         }
         if context.json {
-            print_json(&json!({
-                "index": result.task.index,
-                "worker": jobs.client().records().get_membership().get_node_name(&result.worker),
-                "is_confirmed": receipt.acceptance.is_confirmed,
-                "size": result.output_size,
-                "address": jobs.get_output_address(&receipt).map(|address| address.to_string()),
-            }))
-            .or_else(|error| if directory.is_some() { ignore_closed_stdout(error) } else { Err(error) })?;
+            print_json(&row).or_else(|error| {
+                if directory.is_some() { ignore_closed_stdout(error) } else { Err(error) }
+            })?;
         }
     }
     directory.iter().try_for_each(ResultDirectory::commit_outputs)?;
     io::stdout().flush().map_err(convert_stdout_error)
 }
 
+/// Returns the row of `--json`.
+pub fn describe_result(jobs: &JobClient, result: &TaskResult) -> serde_json::Value {
+    let (receipt, membership) = (result.receipt.as_ref(), jobs.client().records().get_membership());
+    let mut row = json!({
+        "index": result.index,
+        "input": result.input.as_ref().map(ToString::to_string),
+        "worker": receipt.map(|receipt| membership.get_node_name(&receipt.result().worker)),
+        "is_confirmed": receipt.map(|receipt| receipt.acceptance.is_confirmed),
+    });
+    if let Some(files) = &result.files {
+        row["is_skipped"] = receipt.is_none().into();
+        row["size"] = files.iter().map(|file| file.size).sum::<u64>().into();
+        row["files"] = files.iter().map(|file| jobs.get_file_address(file).to_string()).collect();
+    } else {
+        row["size"] = receipt.map(|receipt| receipt.result().output_size).into();
+        row["address"] = receipt
+            .and_then(|receipt| jobs.get_output_address(receipt))
+            .map(|address| address.to_string())
+            .into();
+    }
+    row
+}
+
 pub async fn print_logs(jobs: &JobClient, selection: TaskSelection, context: &Context) -> Result<()> {
     let id = jobs.get_status(jobs.resolve_job(&selection.job).await?).await?.id;
-    let indexes = jobs.list_logs(id).await?.into_iter().filter(|&index| selection.contains(index));
-    let reads = stream::iter(indexes)
-        .map(|index| async move { jobs.read_log(id, index).await.map(|log| (index, log)) });
-    let mut logs = reads.buffered(MAX_CONCURRENT_READS);
+    let mut logs = jobs.read_logs(id, selection.task.as_ref()).await?;
     while let Some((index, log)) = logs.try_next().await? {
         let log = String::from_utf8_lossy(&log);
         if context.json {
@@ -123,43 +126,4 @@ pub async fn print_logs(jobs: &JobClient, selection: TaskSelection, context: &Co
         }
     }
     Ok(())
-}
-
-impl TaskSelection {
-    fn contains(&self, index: u32) -> bool {
-        self.task.as_ref().is_none_or(|array| array.contains(index))
-    }
-}
-
-async fn count_results(jobs: &JobClient, id: JobId, selection: &TaskSelection) -> Result<u64> {
-    let receipts =
-        jobs.list_receipts(id).try_filter(|receipt| ready(selection.contains(receipt.result().task.index)));
-    Ok(receipts.try_fold(0, |count, _| ready(Ok(count + 1))).await?)
-}
-
-/// Fails before any output is written, so that a pipeline never takes a part for the whole.
-fn require_all_results(
-    status: &JobStatus,
-    selection: &TaskSelection,
-    accepted_count: u64,
-    suspect_indexes: &BTreeSet<u32>,
-) -> Result<()> {
-    if let Some(index) = suspect_indexes.iter().find(|&&index| selection.contains(index)) {
-        return Err(ExitCode::VerificationFailed.with_message(format!(
-            "task {index} has an unconfirmed result from an excluded lab; pass --partial to skip all such results"
-        )));
-    }
-    let expected_count = selection.task.as_ref().map_or(status.task_count, TaskArray::count_tasks);
-    if accepted_count == expected_count {
-        return Ok(());
-    }
-    let code = if matches!(status.state, JobState::Queued | JobState::Running) {
-        ExitCode::Unavailable
-    } else {
-        ExitCode::Absent
-    };
-    Err(code.with_message(format!(
-        "only {accepted_count} of {expected_count} tasks have a result (job state: {}); pass --partial to get those",
-        status.state
-    )))
 }

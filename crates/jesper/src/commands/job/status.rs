@@ -17,11 +17,8 @@ use crate::{
     rows::ignore_closed_stdout,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// `--wait` says why a job is queued once it has made no progress for this long.
 const STALL_NOTICE_DELAY: Duration = Duration::from_secs(5);
-/// `--wait` gives up once the job's records have been unavailable for this long.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const SHOWN_LOG_LINES: usize = 20;
 
 pub async fn print_status(jobs: &JobClient, status: JobStatus, context: &Context) -> Result<()> {
@@ -64,6 +61,7 @@ struct JobReport {
     state: String,
     task_count: u64,
     accepted_count: u64,
+    skipped_count: u64,
     running_count: u64,
     failed_count: u64,
     submitted_at: String,
@@ -105,28 +103,21 @@ pub async fn list_exclusions(jobs: &JobClient, id: JobId) -> Result<Vec<Exclusio
 async fn wait_until_terminal(jobs: &JobClient, id: JobId) -> Result<JobStatus> {
     let bar = ProgressBar::no_length()
         .with_style(ProgressStyle::with_template("{bar:30} {pos}/{len} tasks, {elapsed}")?);
-    let (mut last_answer, mut last_progress) = (Instant::now(), Some(Instant::now()));
-    loop {
-        match jobs.get_status(id).await {
-            Ok(status) if status.state.is_terminal() => return Ok(status),
-            Ok(JobStatus { task_count, progress, state, .. }) => {
-                last_answer = Instant::now();
-                if progress.accepted_count > bar.position() {
-                    last_progress = Some(last_answer);
-                    bar.set_position(progress.accepted_count);
-                }
-                bar.set_length(task_count);
-                if let Some(reason) = progress.waiting_reason.filter(|_| state == JobState::Queued)
-                    && last_progress.take_if(|time| time.elapsed() > STALL_NOTICE_DELAY).is_some()
-                {
-                    bar.suspend(|| eprintln!("the job is queued: {}", escape_control_characters(&reason)));
-                }
-            }
-            Err(error) if error.is_transient() && last_answer.elapsed() < OUTAGE_TIMEOUT => {}
-            Err(error) => return Err(error.into()),
+    let mut last_progress = Some(Instant::now());
+    let show_progress = |JobStatus { task_count, skipped_count, progress, state, .. }: &JobStatus| {
+        if progress.accepted_count + skipped_count > bar.position() {
+            last_progress = Some(Instant::now());
+            bar.set_position(progress.accepted_count + skipped_count);
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+        bar.set_length(*task_count);
+        if let Some(reason) = progress.waiting_reason.as_ref().filter(|_| *state == JobState::Queued)
+            && last_progress.take_if(|time| time.elapsed() > STALL_NOTICE_DELAY).is_some()
+        {
+            bar.suspend(|| eprintln!("the job is queued: {}", escape_control_characters(reason)));
+        }
+        false
+    };
+    Ok(jobs.wait_for_status(id, show_progress).await?)
 }
 
 fn create_report(jobs: &JobClient, status: &JobStatus) -> JobReport {
@@ -136,6 +127,7 @@ fn create_report(jobs: &JobClient, status: &JobStatus) -> JobReport {
         state: status.state.to_string(),
         task_count: status.task_count,
         accepted_count: status.progress.accepted_count,
+        skipped_count: status.skipped_count,
         running_count: status.progress.running_count,
         failed_count: status.progress.failed_count,
         submitted_at: humantime::format_rfc3339_seconds(
@@ -178,8 +170,10 @@ impl fmt::Display for JobReport {
                     .map(|line| format!("  {line}")),
             );
         }
+        let skipped =
+            if self.skipped_count > 0 { format!(", {} skipped", self.skipped_count) } else { String::new() };
         lines.push(format!(
-            "job {job_id:.12} ({name}) {state}: {accepted_count} of {task_count} tasks accepted, {running_count} running, {failed_count} failed"
+            "job {job_id:.12} ({name}) {state}: {accepted_count} of {task_count} tasks accepted{skipped}, {running_count} running, {failed_count} failed"
         ));
         lines.extend(self.error.clone());
         lines.extend(self.scheduler.iter().map(|node| format!("scheduler: {node}")));

@@ -136,14 +136,8 @@ fn worker_declines_oversized_jobs_and_a_requester_that_never_countersigns() {
     let start_lease = |index, last_index| {
         let job = JobHeader { array: TaskArray::from_last_index(last_index), secret: [0; 32] };
         let definition = TaskDefinition::from_module(Attempt::new_trivial("", worker.lab).module);
-        let request = ServiceRequest::StartLease(Box::new(Lease {
-            lease_id: 1,
-            job,
-            index,
-            definition,
-            task_input: None,
-            discard_files: false,
-        }));
+        let request =
+            ServiceRequest::StartLease(Box::new(Lease { lease_id: 1, ..Lease::new(job, index, definition) }));
         match pool.runtime.block_on(call_node::<LeaseReply>(&client, worker, &request)).unwrap().state {
             LeaseState::Succeeded { .. } => Ok(()),
             state => Err(format!("{state:?}")),
@@ -189,14 +183,8 @@ fn run_lease(pool: &JobPool, client: &RecordClient, index: u32, lease_id: u64) -
     let job = JobHeader { array: TaskArray::from_last_index(99), secret: [0; 32] };
     let mut definition = TaskDefinition::from_module(Attempt::new_trivial("", worker.lab).module);
     definition.variables.push(("INPUT".into(), lease_id.to_string()));
-    let request = ServiceRequest::StartLease(Box::new(Lease {
-        lease_id,
-        job,
-        index,
-        definition,
-        task_input: None,
-        discard_files: false,
-    }));
+    let request =
+        ServiceRequest::StartLease(Box::new(Lease { lease_id, ..Lease::new(job, index, definition) }));
     let call_worker = |request| {
         let mut state = LeaseState::Busy;
         wait_until("the worker is reachable and has a free slot", || {

@@ -9,6 +9,7 @@ mod failover;
 mod forced_seal;
 mod host_differences;
 mod outages;
+mod pipelines;
 mod recount;
 mod result_identity;
 mod retry_storm;

@@ -2,13 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
-use jesper_client::Address;
-use jesper_jobs::{
-    JobRequest, ProgramSource, SchedulingOptions, TaskArray, Verification, read_script_header,
-    sandbox::TaskLimits,
-};
+use jesper_client::{Address, ObjectError, ReadAddress};
 use jesper_types::{get_parent_directory, read_toml};
 use toml::{
     Spanned, Value,
@@ -16,10 +11,17 @@ use toml::{
 };
 
 use super::directives::{Directives, parse_directives};
-use crate::exit::ExitCode;
+use crate::{
+    JobError, JobInput, JobRequest, ProgramSource, Result, SchedulingOptions, TaskArray, Verification,
+    program::read_script_header,
+    sandbox::{TaskLimits, TaskResources},
+    spec::MAX_OUTPUT_BYTES,
+};
 
 /// The keys of a job file whose values are relative to that file.
 const PATH_KEYS: [&str; 4] = ["program", "file", "environment", "validator"];
+/// The flags that take no value.
+const SWITCHES: [&str; 3] = ["--discard-files", "--reveal-private-inputs", "--skip-existing"];
 
 #[derive(Parser, Debug)]
 #[command(no_binary_name = true)]
@@ -38,12 +40,33 @@ pub struct JobDefinition {
     /// Task indexes, such as 0-99, 1,5,7 or 0-99:10; a suffix %N runs at most N at once [default: 0%256]
     #[arg(long, short, value_name = "INDEXES", value_parser = parse_array)]
     array: Option<(Option<TaskArray>, Option<u32>)>,
-    /// Record, or prefix ending in `/`, that every task reads in /input (repeatable)
-    #[arg(long, value_name = "ADDRESS")]
-    input: Vec<Address>,
+    /// Record, or prefix ending in `/`, that every task reads in /input or as /input/NAME (repeatable)
+    #[arg(long, value_name = "[NAME=]ADDRESS")]
+    input: Vec<JobInput>,
     /// Run one task per record in this directory, or matching PREFIX*; $JESPER_TASK_INPUT is the record's path
     #[arg(long, value_name = "PREFIX")]
-    each: Option<Address>,
+    each: Option<ReadAddress>,
+    /// Save the files of each task's working directory as ADDRESS/INDEX/FILE, or with --each as ADDRESS/INPUT/FILE
+    #[arg(long, value_name = "ADDRESS")]
+    output_prefix: Option<Address>,
+    /// Run no task whose files an equal task has saved under --output-prefix, if they are unchanged
+    #[arg(long)]
+    skip_existing: bool,
+    /// Start, and read the inputs, once this job has completed; fail if it does not (repeatable)
+    #[arg(long, value_name = "JOB")]
+    after: Vec<String>,
+    /// Slurm's form of --after
+    #[arg(long, short, value_name = "afterok:JOB[:JOB...]", value_parser = parse_dependency)]
+    dependency: Option<std::vec::Vec<String>>,
+    /// Run tasks only in these labs, which may then read the job's private inputs
+    #[arg(long, value_name = "LAB,...", value_delimiter = ',')]
+    labs: Vec<String>,
+    /// Cores per task [default: 1]
+    #[arg(long, short, value_name = "COUNT", visible_alias = "cpus-per-task")]
+    cpus: Option<u32>,
+    /// Disk space per task for /output, /tmp and /scratch, in the units of --mem [default: none; they count as memory]
+    #[arg(long, value_name = "SIZE", visible_alias = "tmp", value_parser = parse_size)]
+    scratch: Option<u64>,
     /// Local file that every task reads in /job (repeatable)
     #[arg(long, value_name = "FILE")]
     file: Vec<PathBuf>,
@@ -59,7 +82,7 @@ pub struct JobDefinition {
     /// Time per task: minutes, [D-]HH:MM:SS, or a duration such as 30s [default: 10]
     #[arg(long, short, value_parser = parse_time_ms)]
     time: Option<u64>,
-    /// Standard output per task, in the units of --mem [default: 16M]
+    /// Standard output or saved files per task, in the units of --mem [default: 16M, or 1G with --output-prefix]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     max_output: Option<u64>,
     /// WebAssembly instructions per task [default: unlimited]
@@ -86,21 +109,42 @@ pub struct JobDefinition {
 }
 
 impl JobDefinition {
-    /// Builds the request. Flags override the keys of a job file, which override `#SBATCH` lines. Lists are extended.
-    pub fn into_request(self) -> Result<JobRequest> {
+    /// Parses the arguments of `job submit`.
+    pub fn parse_arguments(arguments: Vec<std::ffi::OsString>) -> Result<Self> {
+        Self::try_parse_from(arguments).map_err(|error| JobError::Invalid(summarize_error(&error)))
+    }
+
+    /// Builds the request. Flags override the keys of a job file, which override `#SBATCH` lines. Lists are extended,
+    /// except for `--after` and `--labs`.
+    /// `warnings` receives a message for each line without an effect.
+    pub fn into_request(self, warnings: &mut Vec<String>) -> Result<JobRequest> {
+        let (mut request, has_output_limit) = self.build_request(warnings)?;
+        if request.output_prefix.is_some() && !has_output_limit {
+            request.limits.output_bytes = MAX_OUTPUT_BYTES;
+        }
+        Ok(request)
+    }
+
+    /// Also returns whether a flag or a job file sets `--max-output`.
+    fn build_request(self, warnings: &mut Vec<String>) -> Result<(JobRequest, bool)> {
+        let mut has_output_limit = self.max_output.is_some();
         let base = match (&self.program, &self.wrap) {
             (Some(path), _) if is_job_file(path) => {
                 let mut definition = read_job_file(path)?;
                 definition.name.get_or_insert_with(|| get_file_name(path));
-                definition.into_request()?
+                has_output_limit |= definition.max_output.is_some();
+                definition.build_request(warnings)?.0
             }
-            (Some(path), _) => create_script_request(get_file_name(path), ProgramSource::File(path.clone()))?,
+            (Some(path), _) => {
+                create_script_request(get_file_name(path), ProgramSource::File(path.clone()), warnings)?
+            }
             (None, command) => create_script_request(
                 "wrap".into(),
                 ProgramSource::Shell(command.clone().unwrap_or_default()),
+                warnings,
             )?,
         };
-        Ok(self.override_request(base))
+        Ok((self.override_request(base), has_output_limit))
     }
 
     fn override_request(self, base: JobRequest) -> JobRequest {
@@ -130,14 +174,29 @@ impl JobDefinition {
             },
             discard_files: self.discard_files || base.discard_files,
             reveal_private_inputs: self.reveal_private_inputs || base.reveal_private_inputs,
+            output_prefix: self.output_prefix.or(base.output_prefix),
+            predecessors: match self.after.is_empty() && self.dependency.is_none() {
+                true => base.predecessors,
+                false => [self.after, self.dependency.unwrap_or_default()].concat(),
+            },
+            skip_existing: self.skip_existing || base.skip_existing,
+            labs: if self.labs.is_empty() { base.labs } else { self.labs },
+            resources: TaskResources {
+                cpu_count: self.cpus.unwrap_or(base.resources.cpu_count),
+                scratch_bytes: self.scratch.unwrap_or(base.resources.scratch_bytes),
+            },
         }
     }
 }
 
 /// Returns the default request for `program`, with its `#SBATCH` lines applied.
-fn create_script_request(name: String, program: ProgramSource) -> Result<JobRequest> {
-    let create_error = |cause| ExitCode::Usage.with_message(format!("cannot use {name}: {cause}"));
-    let Directives { flags, warnings } =
+fn create_script_request(
+    name: String,
+    program: ProgramSource,
+    all_warnings: &mut Vec<String>,
+) -> Result<JobRequest> {
+    let create_error = |cause| JobError::Invalid(format!("cannot use {name}: {cause}"));
+    let Directives { flags, warnings, is_memory_per_cpu } =
         parse_directives(&read_script_header(&program)?).map_err(create_error)?;
     // As in Slurm, the last of two values applies. `--wrap` stands for the required program.
     let matches = JobDefinition::command()
@@ -146,10 +205,13 @@ fn create_script_request(name: String, program: ProgramSource) -> Result<JobRequ
     let definition = matches
         .and_then(|matches| JobDefinition::from_arg_matches(&matches))
         .map_err(|error| create_error(format!("#SBATCH: {}", summarize_error(&error))))?;
-    for warning in warnings {
-        eprintln!("warning: {name}: {warning}");
+    all_warnings.extend(warnings.iter().map(|warning| format!("{name}: {warning}")));
+    let mut request = definition.override_request(JobRequest::new(name, program));
+    if is_memory_per_cpu {
+        request.limits.memory_bytes =
+            request.limits.memory_bytes.saturating_mul(request.resources.cpu_count.into());
     }
-    Ok(definition.override_request(JobRequest::new(name, program)))
+    Ok(request)
 }
 
 fn summarize_error(error: &clap::Error) -> String {
@@ -167,8 +229,11 @@ fn get_file_name(path: &Path) -> String {
 /// Parses the file's keys as flags, so that both have one syntax and one validation.
 fn read_job_file(path: &Path) -> Result<JobDefinition> {
     let (mut flags, mut programs, mut arguments) = (Vec::new(), Vec::new(), Vec::new());
-    let (table, source) = (read_toml::<toml::Table>(path)?, std::fs::read_to_string(path)?);
-    let document = DeValue::Table(DeTable::parse(&source)?.into_inner());
+    let (table, source) =
+        (read_toml::<toml::Table>(path).map_err(ObjectError::from)?, std::fs::read_to_string(path)?);
+    let document = DeValue::Table(
+        DeTable::parse(&source).map_err(|error| JobError::Invalid(error.to_string()))?.into_inner(),
+    );
     for (key, value) in table {
         let flag = format!("--{}", key.replace('_', "-"));
         let format_value = |value: &Value, syntax| match value.as_str() {
@@ -196,14 +261,12 @@ fn read_job_file(path: &Path) -> Result<JobDefinition> {
         match (flag.as_str(), value.as_bool()) {
             ("--program", _) => programs = texts,
             ("--arguments", _) => arguments = texts,
-            ("--discard-files" | "--reveal-private-inputs", Some(is_set)) => {
-                flags.extend(is_set.then_some(flag))
-            }
+            (name, Some(is_set)) if SWITCHES.contains(&name) => flags.extend(is_set.then_some(flag)),
             _ => flags.extend(texts.iter().map(|text| format!("{flag}={text}"))),
         }
     }
     let create_error =
-        |cause: &str| ExitCode::Usage.with_message(format!("invalid job file {}: {cause}", path.display()));
+        |cause: &str| JobError::Invalid(format!("invalid job file {}: {cause}", path.display()));
     let has_wrap = flags.iter().any(|flag| flag.starts_with("--wrap="));
     if programs.len() + usize::from(has_wrap) != 1
         || programs.iter().any(|program| is_job_file(program.as_ref()))
@@ -231,6 +294,12 @@ fn parse_array(text: &str) -> Result<(Option<TaskArray>, Option<u32>), String> {
     let max_parallel =
         max_parallel.parse().map_err(|_| format!("{max_parallel:?} after % is not a task count"))?;
     Ok(((!indexes.is_empty()).then(|| indexes.parse()).transpose()?, Some(max_parallel)))
+}
+
+fn parse_dependency(text: &str) -> Result<Vec<String>, &'static str> {
+    let lists = text.split(',').map(|list| list.strip_prefix("afterok:").filter(|list| !list.contains('?')));
+    let lists: Vec<_> = lists.collect::<Option<_>>().ok_or("only afterok:JOB[:JOB...] is supported")?;
+    Ok(lists.iter().flat_map(|list| list.split(':')).map(String::from).collect())
 }
 
 fn parse_variable(text: &str) -> Result<(String, String), &'static str> {
@@ -302,6 +371,21 @@ mod tests {
     }
 
     #[test]
+    fn directives_set_dependencies_and_resources() {
+        let load_request = |options: &str| {
+            let arguments = vec![format!("--wrap=#SBATCH {options}\ntrue").into()];
+            JobDefinition::parse_arguments(arguments).unwrap().into_request(&mut Vec::new())
+        };
+        let request = load_request("--mem-per-cpu=1G -c 4 --tmp=2G -d afterok:a:b,afterok:c").unwrap();
+        assert_eq!(request.predecessors, ["a", "b", "c"]);
+        assert_eq!(request.resources, TaskResources { cpu_count: 4, scratch_bytes: 2 << 30 });
+        assert_eq!(request.limits.memory_bytes, 4 << 30);
+        for options in ["-d afterany:a", "-d afterok:a?afterok:b", "-d singleton", "-c many"] {
+            assert!(load_request(options).is_err(), "{options}");
+        }
+    }
+
+    #[test]
     fn floats_in_a_job_file_keep_their_digits() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("job.toml");
@@ -338,7 +422,7 @@ mod tests {
         std::fs::write(directory.path().join("a.py"), "#SBATCH --time=9 --mem=9").unwrap();
         let load_request = |contents: &str| {
             std::fs::write(&path, contents).unwrap();
-            JobDefinition::parse_from([path.to_str().unwrap(), "--mem", "1G"]).into_request()
+            JobDefinition::parse_from([path.to_str().unwrap(), "--mem", "1G"]).into_request(&mut Vec::new())
         };
         let contents = "\u{feff}program = 'a.py'\r\narguments = ['-n', 3]\r\nmem = 64\r\ntime = 2\r\n[export]\r\nA = 'b=c'\r\n";
         let request = load_request(contents).unwrap();

@@ -1,8 +1,9 @@
 //! The `#SBATCH` lines of a script. Each option is applied, reported as having no effect, or refused.
 
 const DIRECTIVE_PREFIX: &str = "#SBATCH";
-const SHORT_OPTIONS: [(&str, &str); 11] = [
+const SHORT_OPTIONS: [(&str, &str); 12] = [
     ("-a", "array"),
+    ("-d", "dependency"),
     ("-t", "time"),
     ("-J", "job-name"),
     ("-N", "nodes"),
@@ -28,7 +29,7 @@ const INEFFECTIVE_OPTIONS: [&str; 11] = [
     "mail-user",
     "requeue",
 ];
-/// A task always has one of each of these resources. Slurm passes the requested number in the variable.
+/// A task has one of each of these resources, unless it requests more CPUs. Slurm passes the requested number in the variable.
 const COUNT_OPTIONS: [(&str, &str); 4] = [
     ("nodes", "SLURM_JOB_NUM_NODES"),
     ("ntasks", "SLURM_NTASKS"),
@@ -41,6 +42,8 @@ pub struct Directives {
     /// The equivalent flags of `job submit`.
     pub flags: Vec<String>,
     pub warnings: Vec<String>,
+    /// Whether the last `--mem` of `flags` is the memory of each CPU.
+    pub is_memory_per_cpu: bool,
 }
 
 /// Parses the directives that precede the first command of `script`, as `sbatch` does.
@@ -90,8 +93,14 @@ impl Directives {
 
     fn apply_option(&mut self, name: &str, value: &str) -> Result<(), String> {
         match (name, COUNT_OPTIONS.iter().find(|(option, _)| *option == name)) {
-            ("array" | "time" | "mem" | "job-name", _) => self.flags.push(format!("--{name}={value}")),
-            ("mem-per-cpu", _) => self.flags.push(format!("--mem={value}")),
+            ("array" | "time" | "job-name" | "dependency" | "tmp", _) => {
+                self.flags.push(format!("--{name}={value}"))
+            }
+            ("cpus-per-task", _) if value != "1" => self.flags.push(format!("--cpus={value}")),
+            ("mem" | "mem-per-cpu", _) => {
+                self.is_memory_per_cpu = name != "mem";
+                self.flags.push(format!("--mem={value}"));
+            }
             ("export", _) => {
                 for variable in value.split(',').filter(|variable| *variable != "NONE") {
                     if !variable.contains('=') {
@@ -141,7 +150,7 @@ mod tests {
     fn all_option_forms_become_flags() {
         let script = "#!/bin/sh\n\n#SBATCH -a1-3 -t 5 # comment\n##SBATCH --gres=gpu\n#SBATCH\t--mem 1G --job-name='a b'\n\
             #SBATCH --export=NONE,A=1,B=2 -p short\ntrue\n#SBATCH --array=9";
-        let Directives { flags, warnings } = parse_directives(script).unwrap();
+        let Directives { flags, warnings, .. } = parse_directives(script).unwrap();
         assert_eq!(
             flags,
             ["--array=1-3", "--time=5", "--mem=1G", "--job-name=a b", "--export=A=1", "--export=B=2"]
@@ -153,7 +162,7 @@ mod tests {
 
     #[test]
     fn unsupported_options_are_errors() {
-        for options in ["--gres=gpu:1", "-c 4", "-d afterok:1", "--export=ALL", "array=1-3", "-J 'a"] {
+        for options in ["--gres=gpu:1", "-n 4", "--export=ALL", "array=1-3", "-J 'a"] {
             let error = parse_directives(&format!("#!/bin/sh\n#SBATCH {options}")).unwrap_err();
             assert!(error.starts_with("#SBATCH on line 2"), "{error}");
         }

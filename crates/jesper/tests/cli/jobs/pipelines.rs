@@ -1,0 +1,307 @@
+//! Jobs that save files, wait for each other, skip current tasks, and reserve labs, cores and disk space.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use super::JobPool;
+use crate::harness::{Output, wait_until};
+
+fn start_pool(customize: impl FnOnce(&mut jesper_admin::DevLayout)) -> JobPool {
+    let pool = JobPool::start(customize);
+    pool.run_line("namespace create work --shared").assert_success();
+    pool
+}
+
+impl JobPool {
+    /// Submits the shell `command` with `flags`, which are split at spaces.
+    fn submit_command(&self, command: &str, flags: &str) -> Output {
+        self.run(
+            0,
+            &Vec::from_iter(
+                ["job", "submit", "--json", "--wrap", command].into_iter().chain(flags.split(' ')),
+            ),
+        )
+    }
+
+    /// Returns the final status.
+    fn complete_command(&self, command: &str, flags: &str) -> Value {
+        self.submit_command(command, &format!("{flags} --wait")).parse_json()
+    }
+
+    fn put_text(&self, address: &str, text: &str) {
+        self.run_with_stdin(0, &["put", "-", address], text.as_bytes()).assert_success();
+    }
+
+    fn read_text(&self, address: &str) -> String {
+        self.run_line(&format!("get {address}")).into_text()
+    }
+
+    fn list_keys(&self, prefix: &str) -> Vec<String> {
+        let rows = self.run_line(&format!("ls {prefix} --json")).parse_json_lines();
+        rows.iter().map(|row| row["key"].as_str().unwrap().into()).collect()
+    }
+
+    /// Submits the job `gate`, which completes only after the returned function has been called.
+    fn submit_gate(&self, command: &str, flags: &str) -> impl Fn() {
+        let node = self.list_lab_nodes(5).next().unwrap();
+        node.kill().unwrap();
+        self.submit_command(command, &format!("-J gate --labs lab-05 --verify none {flags}"))
+            .assert_success();
+        move || self.start_nodes([node]).unwrap()
+    }
+
+    fn wait_for_reason(&self, job: &str, expected_reason: &str) -> Value {
+        let mut status = Value::Null;
+        wait_until(&format!("{job} waits for {expected_reason:?}"), || {
+            status = self.get_job_status(job);
+            status["waiting_reason"].as_str().is_some_and(|reason| reason.contains(expected_reason))
+        });
+        status
+    }
+}
+
+#[test]
+fn files_are_verified_saved_and_restored() {
+    let pool = start_pool(|_| {});
+    let command = "date +%N; mkdir d; echo $JESPER_TASK_INDEX > 'd/a ü'; seq 400000 > large; : > empty";
+    let flags = "-J fit -a 3-4 --output-prefix lab-00:work/fit";
+    let status = pool.complete_command(command, flags);
+    let expected_keys =
+        ["3/d/a ü", "3/empty", "3/large", "4/d/a ü", "4/empty", "4/large"].map(|name| format!("fit/{name}"));
+    assert_eq!(pool.list_keys("lab-00:work/"), expected_keys);
+    let expected_large = String::from_iter((1..=400_000).map(|number| format!("{number}\n")));
+    assert!(pool.read_text("lab-00:work/fit/4/large") == expected_large);
+    assert_eq!(pool.run_line("job logs fit --json").parse_json_lines().len(), 2);
+    assert_eq!(pool.list_keys("lab-00:_jobs/output/"), [""; 0]);
+    let rows = pool.run_line("job results fit --json").parse_json_lines();
+    assert_eq!(
+        (&rows[1]["is_confirmed"], &rows[1]["files"][1]),
+        (&true.into(), &"lab-00:work/fit/4/empty".into())
+    );
+
+    pool.put_text("lab-00:work/fit/3/large", "replaced");
+    pool.run_line("rm lab-00:work/fit/4/large").assert_success();
+    pool.run_line("job results fit -o download").assert_success();
+    assert!(std::fs::read_to_string(pool.get_path("download/3/large")).unwrap() == expected_large);
+    assert_eq!(pool.complete_command(command, flags)["job_id"], status["job_id"]);
+    for index in [3, 4] {
+        assert!(pool.read_text(&format!("lab-00:work/fit/{index}/large")) == expected_large);
+    }
+    assert_eq!(pool.get_accepted_counts().iter().sum::<u64>(), 2);
+    pool.run_line("job delete fit").assert_success();
+    assert_eq!(pool.list_keys("lab-00:work/"), expected_keys);
+}
+
+#[test]
+fn files_that_cannot_be_saved_fail_the_task_and_leave_no_record() {
+    let pool = start_pool(|_| {});
+    for (command, flags, expected_error) in [
+        ("cat /proc/sys/kernel/random/uuid > a", "", "labs returned different outputs"),
+        (
+            "cat /proc/sys/kernel/random/uuid > a",
+            " --labs lab-01,lab-02",
+            "2 labs returned different outputs",
+        ),
+        ("echo > a; ln -s /usr/bin/env b", "", "not a regular file"),
+        ("mkfifo a", "", "not a regular file"),
+        ("echo > \"$(printf 'a\\377')\"", "", "not UTF-8"),
+        ("seq 10001 | xargs touch", "", "limit of 10000 files"),
+        ("d=$(printf %0250d 0); mkdir -p $d/$d/$d/$d; echo > $d/$d/$d/$d/$d", "", "the limit is 1024"),
+        ("seq 400000 > a", " --max-output 1M", "--max-output"),
+        ("echo > a; echo > ~/b", "", "/home/b"),
+        ("echo > a; exit 3", "", "status 3"),
+    ] {
+        let flags = format!("--output-prefix lab-00:work/ --attempts 1 --wait{flags}");
+        pool.submit_command(command, &flags).assert_failure(1, expected_error);
+    }
+    assert_eq!(pool.list_keys("lab-00:work/"), [""; 0]);
+
+    pool.complete_command(
+        "(echo 1; sleep 1; echo 2) > late 2>&1 & until [ -s late ]; do :; done",
+        "--output-prefix lab-00:work/",
+    );
+    assert_eq!(pool.read_text("lab-00:work/0/late"), "1\n2\n");
+}
+
+#[test]
+fn invalid_requests_are_refused_at_submission() {
+    let pool = start_pool(|_| {});
+    pool.run_line("namespace create private").assert_success();
+    for (flags, exit_code, expected_error) in [
+        ("--output-prefix lab-01:work/", 8, "can write only to lab-00"),
+        ("--output-prefix lab-00:missing/", 3, "does not exist"),
+        ("--output-prefix lab-00:_jobs/a", 2, "reserved"),
+        ("--output-prefix lab-00:work@v1/", 2, "read-only"),
+        ("--skip-existing", 2, "needs --output-prefix"),
+        ("--after missing", 3, "no job has"),
+        ("--dependency afterany:1", 2, "only afterok"),
+        ("--labs lab-01,lab-99", 2, "lab-99"),
+        ("--labs lab-00,lab-01", 2, "its own tasks"),
+        ("--labs lab-01,lab-01", 2, "a second one"),
+        ("--cpus 0", 2, "--cpus is 0"),
+    ] {
+        pool.submit_command("true", flags).assert_failure(exit_code, expected_error);
+    }
+    assert_eq!(pool.run_line("job status --json").parse_json_lines().len(), 0);
+}
+
+#[test]
+fn jobs_wait_for_their_predecessors_and_a_repeated_pipeline_runs_nothing() {
+    let pool = start_pool(|_| {});
+    let split = "for n in 1 2 3; do echo $n > $n; done";
+    let open_gate = pool.submit_gate(split, "--output-prefix lab-00:work/split/");
+    pool.write_file(
+        "map.sh",
+        "#SBATCH --dependency=afterok:gate\necho $(($(cat $JESPER_TASK_INPUT) * 10 + JESPER_TASK_COUNT)) > value",
+    );
+    let submit_jobs = || {
+        let map =
+            pool.run_line("job submit map.sh --each lab-00:work/split/0/ --output-prefix lab-00:work/map/");
+        let reduce = pool
+            .submit_command("cat /input/m/*/value", "-J reduce --after map.sh --input m=lab-00:work/map/");
+        (map.into_text(), reduce.parse_json())
+    };
+    let ids = submit_jobs();
+    pool.wait_for_reason("reduce", "has not completed");
+    pool.run_line("job results map.sh").assert_failure(4, "has not started");
+    open_gate();
+    pool.run_line("job status reduce --wait").assert_success();
+    assert_eq!(pool.run_line("job results reduce").into_text(), "13\n23\n33\n");
+    assert_eq!(
+        pool.run_line("job results map.sh --json").parse_json_lines()[2]["input"],
+        "lab-00:work/split/0/3"
+    );
+    assert_eq!(submit_jobs(), ids);
+    assert_eq!(pool.get_accepted_counts().iter().sum::<u64>(), 5);
+
+    pool.put_text("lab-00:work/split/0/2", "7");
+    submit_jobs();
+    pool.run_line("job status reduce --wait").assert_success();
+    assert_eq!(pool.run_line("job results reduce").into_text(), "13\n73\n33\n");
+}
+
+#[test]
+fn job_fails_with_its_predecessor_and_continues_after_it() {
+    let pool = start_pool(|_| {});
+    let open_gate = pool.submit_gate("true", "-a 0");
+    let submit_jobs = || {
+        pool.submit_command("true", "-J second --after gate").assert_success();
+        pool.submit_command("true", "-J third --after second").assert_success();
+    };
+    submit_jobs();
+    pool.run_line("job cancel gate").assert_success();
+    pool.run_line("job status second --wait")
+        .assert_failure(1, "(gate) to complete, but its state is cancelled");
+    pool.run_line("job status third --wait")
+        .assert_failure(1, "(second) to complete, but its state is failed");
+    pool.submit_command("true", "--after third").assert_failure(2, "its state is failed");
+
+    pool.submit_command("true", "-J gate --labs lab-05 --verify none -a 0").assert_success();
+    submit_jobs();
+    pool.submit_command("true", "-J typo --after gate --each lab-00:work/typo/").assert_success();
+    open_gate();
+    pool.run_line("job status third --wait").assert_success();
+    pool.run_line("job status typo --wait").assert_failure(1, "no record starts with lab-00:work/typo/");
+}
+
+#[test]
+fn only_tasks_with_changed_inputs_programs_or_files_run_again() {
+    let pool = start_pool(|_| {});
+    let count_tasks = |command: &str| {
+        let flags = "--each lab-00:work/in/ --output-prefix lab-00:work/out/ --skip-existing";
+        let status = pool.complete_command(command, flags);
+        ["accepted_count", "skipped_count"].map(|field| status[field].as_u64().unwrap())
+    };
+    let copy = "cat $JESPER_TASK_INPUT > copy";
+    ["b", "c", "d"].iter().for_each(|name| pool.put_text(&format!("lab-00:work/in/{name}"), name));
+    assert_eq!(count_tasks(copy), [3, 0]);
+    pool.put_text("lab-00:work/in/a", "a");
+    assert_eq!(count_tasks(copy), [1, 3]);
+    pool.put_text("lab-00:work/in/b", "B");
+    pool.put_text("lab-00:work/out/c/copy", "edited");
+    assert_eq!(count_tasks(copy), [2, 2]);
+    let addresses = pool.run_line("job results wrap").into_text();
+    assert_eq!(String::from_iter(addresses.lines().map(|address| pool.read_text(address))), "aBcd");
+    assert_eq!(count_tasks("tr a-z A-Z < $JESPER_TASK_INPUT > copy"), [4, 0]);
+    assert_eq!(pool.get_accepted_counts().iter().sum::<u64>(), 10);
+}
+
+#[test]
+fn next_scheduler_saves_the_files_of_an_accepted_task() {
+    let pool = start_pool(|layout| layout.node_counts[0] = 3);
+    let open_gate = pool.submit_gate("true", "-a 0");
+    let command = "cat /proc/sys/kernel/random/uuid | tee random; seq 400000 > large";
+    pool.submit_command(command, "-J draw --after gate --verify none --output-prefix lab-00:work/")
+        .assert_success();
+    // Without the namespace, the scheduler stops between the receipt and the files.
+    pool.run_line("namespace delete work").assert_success();
+    open_gate();
+    let status = pool.wait_for_reason("draw", "does not exist");
+    let log = pool.run_line("job logs draw --json").parse_json()["log"].clone();
+    pool.find_node(status["scheduler"].as_str().unwrap()).unwrap().kill().unwrap();
+    pool.run_line("--timeout 60s namespace create work --shared").assert_success();
+    pool.run_line("job status draw --wait").assert_success();
+    assert_eq!(pool.read_text("lab-00:work/0/random"), log);
+    assert_eq!(pool.read_text("lab-00:work/0/large").lines().count(), 400_000);
+}
+
+#[test]
+fn scheduler_acts_only_with_the_permissions_of_the_submitter() {
+    let pool = start_pool(|_| {});
+    pool.run_line("namespace create secret").assert_success();
+    pool.put_text("lab-00:secret/a", "secret");
+    pool.run_line("user add ada --lab-dir pool/lab-00 --allow read,jobs").assert_success();
+    pool.run_line("user add bob --lab-dir pool/lab-00").assert_success();
+    let open_gate = pool.submit_gate("true", "-a 0");
+    let submit_job = |user: &str, flags: &str| {
+        pool.submit_command(
+            "true",
+            &format!("--config pool/lab-00/users/{user}/client.toml --after gate {flags}"),
+        )
+    };
+    submit_job("ada", "--output-prefix lab-00:work/").assert_failure(8, "the write permission");
+    submit_job("bob", "--input lab-00:secret/a").assert_failure(8, "--reveal-private-inputs");
+    submit_job("bob", "-J reader --input lab-00:secret/a --reveal-private-inputs").assert_success();
+    submit_job("bob", "-J writer --output-prefix lab-00:work/").assert_success();
+    pool.run_line("user revoke bob --lab-dir pool/lab-00").assert_success();
+    open_gate();
+    pool.run_line("job status reader --wait").assert_failure(1, "the submitter cannot read lab-00:secret/a");
+    pool.run_line("job status writer --wait").assert_failure(1, "the submitter cannot write");
+    let id = pool.get_job_status("writer")["job_id"].clone();
+    assert_eq!(
+        pool.complete_command("true", "--after gate -J writer --output-prefix lab-00:work/")["job_id"],
+        id
+    );
+}
+
+#[test]
+fn tasks_get_their_labs_cores_and_disk_space() {
+    let pool = start_pool(|layout| layout.node_options.jobs.slots = Some(4));
+    pool.run_line("namespace create private").assert_success();
+    pool.put_text("lab-00:private/a", "a");
+    let id = pool.complete_command("cat /input/a", "-a 0-19 --input lab-00:private/a --labs lab-04,lab-02")["job_id"].clone();
+    let rows = pool.run_line("job results wrap --json").parse_json_lines();
+    let labs = BTreeSet::from_iter(rows.iter().map(|row| &row["worker"].as_str().unwrap()[..6]));
+    assert!(rows.len() == 20 && labs.is_subset(&["lab-02", "lab-04"].into()), "{labs:?}");
+    let confirmations = pool.list_keys(&format!("lab-00:_jobs/confirmation/{}/", id.as_str().unwrap()));
+    assert!(BTreeSet::from_iter(confirmations.iter().map(|key| key.rsplit('/').nth(1))).len() <= 2);
+
+    pool.write_file("cores.sh", "#SBATCH --cpus-per-task=4\necho $SLURM_CPUS_PER_TASK $OMP_NUM_THREADS");
+    assert_eq!(pool.run_job("cores.sh"), "4 4\n");
+    pool.run_line("job submit cores.sh --cpus 5").assert_success();
+    pool.wait_for_reason("cores.sh", "--cpus is 5, but the node has 4 slots");
+
+    let command = "head -c 40M /dev/zero > /tmp/a; cp /tmp/a /scratch/b; wc -c < /scratch/b > size";
+    let flags = "--mem 32M --verify none --attempts 1 --output-prefix lab-00:work/";
+    pool.submit_command(command, &format!("{flags} --wait")).assert_exit_code(1);
+    pool.submit_command(command, &format!("{flags} --scratch 60M --wait")).assert_failure(1, "--scratch");
+    pool.complete_command(command, &format!("{flags} --scratch 100M"));
+    assert_eq!(pool.read_text("lab-00:work/0/size"), "41943040\n");
+    wait_until("the workers have removed the scratch directories", || {
+        !walkdir::WalkDir::new(pool.get_path("pool"))
+            .into_iter()
+            .flatten()
+            .any(|entry| entry.path().ends_with("tmp/a"))
+    });
+}
