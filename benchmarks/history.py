@@ -1,7 +1,8 @@
-"""Measures long and trimmed histories on six nodes. `jesper-bench` must lie beside the binary.
+"""Measures long and trimmed histories in six labs. `jesper-bench` must lie beside the binary.
 
 `depth` times reads of old versions, and puts during an expiry, behind --versions versions of one key.
 `overwrites` prints the quota, memory and disk use during overwrites under a short retention period.
+`owner` times the peak mix of one owner with --records records, while retention expires what it overwrites.
 """
 
 import argparse
@@ -89,6 +90,28 @@ def measure_overwrites(pool: Pool, arguments: argparse.Namespace) -> None:
         print(minute, minute * puts_per_minute, quota_bytes, memory_bytes, disk_bytes, figures, flush=True)
 
 
+def measure_owner(pool: Pool, arguments: argparse.Namespace) -> None:
+    report_path = pool.directory.with_name("report")
+    command: Command = [pool.binary.with_name("jesper-bench"), "run", "peak", "--dir", pool.directory, "--partial"]
+    command += ["--owners=1", "--namespace=log", "--shards=32", "--value-size=32", "--tasks-per-update=0"]
+    command += [f"--preload={arguments.records}", f"--rate={arguments.rate}", "--warmup=4s", "--report", report_path]
+    command.append(f"--duration={arguments.seconds}s")
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr
+        for line in process.stderr:
+            print(line, end="", flush=True)
+            if line.startswith("preloaded"):
+                # A pass during the preload would expire nothing, and its pause could outlast the measurement.
+                time.sleep(arguments.seconds / 3)
+                pool.run_command("namespace", "retention", "log", "1s")
+    assert process.returncode == 0
+    report = json.loads(report_path.read_text())
+    for name, figures in report["operations"].items():
+        print(name, figures["counts"], {key: figures[key] for key in ("p50_us", "p99_us", "max_us")})
+    print("put p99 per second, in ms:", *(second["put"]["p99_us"] // 1000 for second in report["timeline"].values()))
+    print("nodes:", report["nodes"])
+
+
 def get_anonymous_bytes(pid: int) -> int:
     fields = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
     return int(fields["RssAnon"].split()[0]) << 10
@@ -100,17 +123,21 @@ def get_disk_bytes(directory: str) -> int:
 
 
 def main() -> None:
-    suites = {"depth": measure_depth, "overwrites": measure_overwrites}
+    suites = {"depth": measure_depth, "overwrites": measure_overwrites, "owner": measure_owner}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("suite", choices=suites)
     parser.add_argument("--versions", type=int, default=1_000_000)
     parser.add_argument("--minutes", type=int, default=30)
-    parser.add_argument("--rate", type=int, default=1000, help="overwrites a second")
+    parser.add_argument("--rate", type=int, default=1000, help="updates a second")
+    parser.add_argument("--records", type=int, default=30_000_000)
+    parser.add_argument("--seconds", type=int, default=90)
+    parser.add_argument("--nodes-per-lab", type=int, default=1)
     arguments = parser.parse_args()
+    layout = ["--labs=6", f"--nodes-per-lab={arguments.nodes_per_lab}"]
     with (
         tempfile.TemporaryDirectory() as directory,
-        start_pool(arguments.binary, Path(directory, "pool"), "--labs=6", "--nodes-per-lab=1") as pool,
+        start_pool(arguments.binary, Path(directory, "pool"), *layout) as pool,
     ):
         pool.run_command("namespace", "create", "log", "--shared")
         suites[arguments.suite](pool, arguments)

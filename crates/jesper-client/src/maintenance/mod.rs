@@ -3,10 +3,9 @@
 //! Every step is a conditional write, so passes can be interrupted, repeated or run concurrently. Every age is
 //! attested by a quorum, and none is derived from a timestamp.
 
-mod history_windows;
 mod retention;
 mod service;
-mod trimming;
+pub(crate) mod trimming;
 
 use std::time::Duration;
 

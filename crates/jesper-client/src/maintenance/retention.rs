@@ -19,8 +19,8 @@ use jesper_types::{
 };
 
 use super::RetentionReport;
-use super::history_windows::{MIN_WINDOW_VERSIONS, grow_window};
 use super::trimming::{MIN_TRIMMED_VERSIONS, can_trim};
+use crate::objects::history_window::{MIN_WINDOW_VERSIONS, grow_window};
 use crate::{AgeVerifier, Client, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot};
 
 const BATCH_KEY_COUNT: usize = 1024;

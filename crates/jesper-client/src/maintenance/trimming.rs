@@ -13,16 +13,16 @@ use jesper_types::{
     TrimPoint,
 };
 
-use super::history_windows::{MIN_WINDOW_VERSIONS, grow_window};
 use crate::objects::Envelope;
-use crate::{Client, Environment, Error, ObjectResult, ProvedPage};
+use crate::objects::history_window::{MIN_WINDOW_VERSIONS, grow_window};
+use crate::{Client, Environment, Error, ObjectResult};
 
 /// A trim adds a link, so it waits until it frees this many versions.
 pub(super) const MIN_TRIMMED_VERSIONS: u64 = 4;
 const MAX_KEYS_IN_FLIGHT: usize = 128;
 
 /// What a trim can free of one key.
-struct TrimPlan {
+pub(crate) struct TrimPlan {
     key: Key,
     first_version: u64,
     /// The possible points, in ascending order.
@@ -45,17 +45,13 @@ impl Client {
         self.apply_trims(namespace, plans.try_collect().await?).await
     }
 
-    /// Trims the versions in `history` that the tombstone `purge` has removed.
+    /// Applies `plan`, whose versions the tombstone `purge` has removed. Their chunks must be purged.
     pub(crate) async fn trim_purged_versions(
         &self,
-        history: &ProvedPage,
+        mut plan: TrimPlan,
         purge: &RecordHeader,
     ) -> ObjectResult<()> {
-        let mut plan = TrimPlan::new(purge);
-        let links = history.records.iter().rev().map(|link| &link.header);
-        let is_next =
-            history.get_latest().is_some_and(|latest| Some(latest.header.compute_hash()) == purge.previous);
-        plan.add_links(links.chain(is_next.then_some(purge)), purge, self.get_max_trim_timestamp());
+        (plan.first_version, plan.chunked_versions) = (purge.get_first_version(), Vec::new());
         if plan.is_worthwhile() && !purge.key.namespace().starts_with('_') {
             self.apply_trims(purge.key.namespace(), vec![plan]).await?;
         }
@@ -63,7 +59,7 @@ impl Client {
     }
 
     /// Writers refuse a trim of later links, because they must recognize those requests' retries.
-    fn get_max_trim_timestamp(&self) -> Timestamp {
+    pub(crate) fn get_max_trim_timestamp(&self) -> Timestamp {
         self.records().environment().get_wall_time().saturating_sub(REQUEST_ID_RETENTION_US)
     }
 
@@ -78,11 +74,9 @@ impl Client {
             if history.is_stale || history.get_trimmed_before() != latest.get_trimmed_before() {
                 return Ok(TrimPlan::new(&latest));
             }
-            plan.add_links(
-                history.list_consecutive_links().iter().rev().map(|link| &link.header),
-                &latest,
-                max_timestamp,
-            );
+            let links =
+                Vec::from_iter(history.list_consecutive_links().iter().rev().map(|link| &link.header));
+            plan.add_links(&links, end_version, max_timestamp);
             match plan.points.last() {
                 Some(point) if point.first_version >= range.max_version => min_version = point.first_version,
                 _ => break,
@@ -129,23 +123,21 @@ impl Client {
 
 impl TrimPlan {
     fn new(latest: &RecordHeader) -> Self {
-        let (key, first_version) = (latest.key.clone(), latest.get_first_version());
-        Self { key, first_version, points: Vec::new(), chunked_versions: Vec::new() }
+        Self { first_version: latest.get_first_version(), ..Self::for_purge(&latest.key) }
     }
 
-    /// Adds a point after each version in the consecutive `links`, oldest first, that `latest` lets a trim free.
-    fn add_links<'a>(
-        &mut self,
-        links: impl Iterator<Item = &'a RecordHeader>,
-        latest: &RecordHeader,
-        max_timestamp: Timestamp,
-    ) {
-        let links = Vec::from_iter(links);
+    pub fn for_purge(key: &Key) -> Self {
+        Self { key: key.clone(), first_version: 1, points: Vec::new(), chunked_versions: Vec::new() }
+    }
+
+    /// Adds a point after each version in the consecutive `links`, oldest first, that is below `end_version` and
+    /// not later than `max_timestamp`.
+    pub fn add_links(&mut self, links: &[&RecordHeader], end_version: u64, max_timestamp: Timestamp) {
         let versions = Vec::from_iter(links.chunk_by(|older, newer| older.version == newer.version));
         // The newest version can have further amendments.
         for links in &versions[..versions.len().saturating_sub(1)] {
             let point = TrimPoint::from_last_link(links[links.len() - 1]);
-            if point.timestamp > max_timestamp || point.first_version > latest.find_retained_version(1) {
+            if point.timestamp > max_timestamp || point.first_version > end_version {
                 break;
             }
             self.points.push(point);

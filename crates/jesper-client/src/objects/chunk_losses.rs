@@ -7,7 +7,6 @@ use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RECEIPTS_NAMESPACE, RecordHe
 
 use super::manifest::{ChunkKeys, ChunkReference, ManifestStep};
 use super::part::SavedChunk;
-use super::references::list_retained_uploads;
 use super::{
     Client, Envelope, MAX_CHUNKS_IN_FLIGHT, ObjectError, ObjectInfo, ObjectResult, Upload, UploadId,
 };
@@ -127,8 +126,8 @@ impl Client {
             return Ok(Vec::from_iter(Envelope::from_header(&latest).upload_id.map(|_| latest)));
         }
         let _permit = self.acquire_history_permit(&latest, 1).await;
-        let history = self.read_saved_history(&latest.key).await?;
-        Ok(list_retained_uploads(&history).into_iter().map(|(header, _)| header.clone()).collect())
+        let index = self.read_manifest_index(&latest.key).await?;
+        Ok(index.list_retained_uploads().into_iter().map(|(header, _)| header.clone()).collect())
     }
 
     /// Describes the chunked version `header` if it is retained and lacks a chunk.

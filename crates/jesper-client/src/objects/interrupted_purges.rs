@@ -6,7 +6,7 @@ use futures::{TryStreamExt, future};
 use jesper_types::{CHUNKS_NAMESPACE, HistoryRange, Key, RecordHeader};
 
 use super::manifest::ChunkKeys;
-use super::references::{list_retained_uploads, list_uploads_by_removal};
+use super::manifest_index::ManifestIndex;
 use super::{Client, ObjectResult};
 
 const MAX_KEYS_IN_FLIGHT: usize = 64;
@@ -14,10 +14,9 @@ const MAX_KEYS_IN_FLIGHT: usize = 64;
 impl Client {
     /// Returns whether a removed version of `key` still has chunks, which [`Self::finish_purge`] removes.
     pub async fn has_interrupted_purge(&self, key: &Key) -> ObjectResult<bool> {
-        let history = self.read_saved_history(key).await?;
-        let retained_ids: HashSet<_> =
-            list_retained_uploads(&history).into_iter().map(|(_, id)| id).collect();
-        for (_, id) in list_uploads_by_removal(&history, true) {
+        let index = self.read_manifest_index(key).await?;
+        let retained_ids: HashSet<_> = index.list_retained_uploads().into_iter().map(|(_, id)| id).collect();
+        for (_, id) in index.list_removed_uploads() {
             if !retained_ids.contains(&id)
                 && self.list_chunks(&ChunkKeys::new(key, id)).try_next().await?.is_some()
             {
@@ -71,15 +70,18 @@ impl Client {
         let window = self.read_history_window(&latest, HistoryRange { min_version: 1, max_version }).await?;
         let has_chunks = |id| upload_hashes.contains(ChunkKeys::new(&latest.key, id).upload_hash());
         if !window.is_stale
-            && !list_uploads_by_removal(&window, true).into_iter().any(|(_, id)| has_chunks(id))
+            && !ManifestIndex::from_history(&window)
+                .list_removed_uploads()
+                .into_iter()
+                .any(|(_, id)| has_chunks(id))
         {
             return Ok(0);
         }
         let permit = self.acquire_history_permit(&latest, 1).await;
-        let history = self.read_saved_history(&latest.key).await?;
+        let index = self.read_manifest_index(&latest.key).await?;
         drop(permit);
-        let (retained, mut byte_count) = (list_retained_uploads(&history), 0);
-        for (_, id) in list_uploads_by_removal(&history, true) {
+        let (retained, mut byte_count) = (index.list_retained_uploads(), 0);
+        for (_, id) in index.list_removed_uploads() {
             if has_chunks(id) {
                 byte_count += self.purge_chunks_except(&latest.key, id, &retained).await?;
             }

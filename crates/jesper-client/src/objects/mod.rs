@@ -10,11 +10,12 @@ mod comparison;
 mod data_key_check;
 mod envelope;
 mod error;
-mod history_window;
+pub(crate) mod history_window;
 mod interrupted_purges;
 mod key_generations;
 mod lost_generations;
 mod manifest;
+mod manifest_index;
 mod namespace;
 mod part;
 mod read;
@@ -78,6 +79,7 @@ pub struct Client {
     upload_purge_permits: Arc<Semaphore>,
     /// One permit per byte: see [`Self::acquire_history_permit`].
     history_permits: Arc<Semaphore>,
+    manifest_cache: Arc<manifest_index::ManifestCache>,
     inline_limit: usize,
 }
 
@@ -104,6 +106,7 @@ impl Client {
             chunk_windows: Arc::default(),
             upload_purge_permits: Arc::new(Semaphore::new(remove::MAX_UPLOAD_PURGES_IN_FLIGHT)),
             history_permits: Arc::new(Semaphore::new(history_window::MAX_HISTORY_BYTES_IN_FLIGHT as usize)),
+            manifest_cache: Arc::default(),
             inline_limit: DEFAULT_INLINE_LIMIT,
         }
     }

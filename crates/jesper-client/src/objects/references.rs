@@ -5,22 +5,35 @@
 
 use std::collections::HashSet;
 
-use jesper_types::{Key, RecordHeader};
+use jesper_types::{HistoryRange, Key, RecordHeader};
 
 use super::manifest::{ChunkKeys, ManifestStep};
-use super::{Client, Envelope, Object, ObjectResult, UploadId};
-use crate::{Consistency, ProvedPage};
+use super::manifest_index::ManifestIndex;
+use super::{Client, Object, ObjectResult, UploadId};
+use crate::{Consistency, ProvedPage, ReadOptions};
 
 impl Client {
     /// Reads the whole history of one of this lab's keys. A quorum confirms that it lacks no saved version.
     pub(super) async fn read_saved_history(&self, key: &Key) -> ObjectResult<ProvedPage> {
-        let history = self.records.get_history(self.lab(), key, 1, Consistency::Fresh).await?;
-        if history.is_stale {
+        self.read_saved_versions(key, HistoryRange::from_min_version(1)).await
+    }
+
+    /// As [`Self::read_saved_history`], for the headers of `range`.
+    pub(super) async fn read_saved_versions(
+        &self,
+        key: &Key,
+        range: HistoryRange,
+    ) -> ObjectResult<ProvedPage> {
+        let options =
+            ReadOptions { consistency: Consistency::Fresh, headers_only: true, include_deleted: true };
+        loop {
+            let history = self.records.get_versions(self.lab(), key, range, options).await?;
+            if !history.is_stale {
+                return Ok(history.into_inner());
+            }
             // One replica of a forked shard has answered. A read of the current state returns that error.
             self.get_header(self.lab(), key).await?;
-            return Box::pin(self.read_saved_history(key)).await;
         }
-        Ok(history.into_inner())
     }
 
     /// Purges the records of upload `id`, except the parts that a retained version in the `history` of `key`
@@ -31,10 +44,10 @@ impl Client {
         id: UploadId,
         history: &ProvedPage,
     ) -> ObjectResult<u64> {
-        self.purge_chunks_except(key, id, &list_retained_uploads(history)).await
+        self.purge_chunks_except(key, id, &ManifestIndex::from_history(history).list_retained_uploads()).await
     }
 
-    /// As [`Self::purge_unreferenced_chunks`], with the result of [`list_retained_uploads`].
+    /// As [`Self::purge_unreferenced_chunks`], with the result of [`ManifestIndex::list_retained_uploads`].
     pub(super) async fn purge_chunks_except(
         &self,
         key: &Key,
@@ -69,22 +82,4 @@ impl Object {
         }
         Ok(part_ids)
     }
-}
-
-/// Returns each chunked version in `history` whose value is not removed, with its upload.
-pub(super) fn list_retained_uploads(history: &ProvedPage) -> Vec<(&RecordHeader, UploadId)> {
-    list_uploads_by_removal(history, false)
-}
-
-/// Returns each chunked version in `history` whose removal state is `is_removed`, with its upload.
-pub(super) fn list_uploads_by_removal(
-    history: &ProvedPage,
-    is_removed: bool,
-) -> Vec<(&RecordHeader, UploadId)> {
-    let Some(latest) = history.get_latest() else { return Vec::new() };
-    let headers = history.records.iter().map(|link| &link.header);
-    headers
-        .filter(|header| !header.is_amendment && latest.header.is_removed(header.version) == is_removed)
-        .filter_map(|header| Some((header, Envelope::from_header(header).upload_id?)))
-        .collect()
 }

@@ -12,10 +12,10 @@ use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RecordHeader};
 
 use super::manifest::{ChunkKeys, STRIPE_COUNT};
-use super::references::{list_retained_uploads, list_uploads_by_removal};
+use super::manifest_index::ManifestIndex;
 use super::write::require_writable;
 use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
-use crate::ProvedPage;
+use crate::maintenance::trimming::TrimPlan;
 
 pub(super) const MAX_UPLOAD_PURGES_IN_FLIGHT: usize = 32;
 /// The limit for each upload.
@@ -47,28 +47,37 @@ impl Client {
 
     /// Removes the chunks that an interrupted purge of `key` has left, and no version. Returns the bytes removed.
     pub async fn finish_purge(&self, key: &Key) -> ObjectResult<u64> {
-        self.purge_removed_uploads(key, &self.read_saved_history(key).await?, |_| true).await
+        self.purge_removed_uploads(key, &self.read_manifest_index(key).await?, |_| true).await
     }
 
     /// As [`Self::purge_if`], but also in a reserved namespace.
     pub(crate) async fn purge_versions(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
-        let history = self.read_saved_history(key).await?;
+        // One pass over the links finds both the chunks and the trim point.
+        let (mut index, mut plan) = (ManifestIndex::default(), TrimPlan::for_purge(key));
+        let max_timestamp = self.get_max_trim_timestamp();
+        self.update_manifest_index(key, &mut index, |links| plan.add_links(links, u64::MAX, max_timestamp))
+            .await?;
         // This comes first, because the condition or the quota can refuse the write of a repeated purge.
-        self.purge_removed_uploads(key, &history, |_| true).await?;
+        self.purge_removed_uploads(key, &index, |_| true).await?;
         let saved = self.write_record(key, Operation::Purge, condition).await?;
-        let next_version = history.get_latest().map_or(1, |latest| latest.header.version + 1);
-        let retained_versions = list_retained_uploads(&history).into_iter().map(|(header, _)| header.version);
+        if let Some(last) =
+            index.last_link.as_ref().filter(|last| Some(last.compute_hash()) == saved.header.previous)
+        {
+            plan.add_links(&[last, &saved.header], u64::MAX, max_timestamp);
+        }
+        let next_version = index.last_link.as_ref().map_or(1, |latest| latest.version + 1);
+        let retained_versions = index.list_retained_uploads().into_iter().map(|(header, _)| header.version);
         let min_version = retained_versions.min().unwrap_or(next_version);
         if min_version < saved.header.version {
             let purge_uploads = async {
-                let history = self.read_saved_history(key).await?;
-                self.purge_removed_uploads(key, &history, |version| version >= min_version).await
+                self.update_manifest_index(key, &mut index, |_| {}).await?;
+                self.purge_removed_uploads(key, &index, |version| version >= min_version).await
             };
             Box::pin(purge_uploads)
                 .await
                 .map_err(|error| ObjectError::IncompletePurge { key: key.clone(), cause: Box::new(error) })?;
         }
-        if let Err(error) = Box::pin(self.trim_purged_versions(&history, &saved.header)).await {
+        if let Err(error) = Box::pin(self.trim_purged_versions(plan, &saved.header)).await {
             tracing::debug!(%error, "cannot trim the history of a purged key");
         }
         Ok(saved)
@@ -81,20 +90,20 @@ impl Client {
         if numbers.is_empty() {
             return Ok(0);
         }
-        let history = self.read_saved_history(key).await?;
-        self.purge_removed_uploads(key, &history, |version| numbers.contains(&version)).await
+        let index = self.read_manifest_index(key).await?;
+        self.purge_removed_uploads(key, &index, |version| numbers.contains(&version)).await
     }
 
-    /// Purges the chunks of the selected versions that `history` lists as removed.
+    /// Purges the chunks of the selected versions that `index` lists as removed.
     async fn purge_removed_uploads(
         &self,
         key: &Key,
-        history: &ProvedPage,
+        index: &ManifestIndex,
         is_selected: impl Fn(u64) -> bool,
     ) -> ObjectResult<u64> {
-        let uploads = list_uploads_by_removal(history, true).into_iter();
+        let uploads = index.list_removed_uploads().into_iter();
         let ids = Vec::from_iter(uploads.filter(|(header, _)| is_selected(header.version)).map(|(_, id)| id));
-        let retained = &list_retained_uploads(history);
+        let retained = &index.list_retained_uploads();
         stream::iter(ids)
             .map(|id| Box::pin(self.purge_chunks_except(key, id, retained)))
             .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
@@ -108,21 +117,34 @@ impl Client {
         chunk_keys: &ChunkKeys,
         kept_part_ids: &HashSet<u64>,
     ) -> ObjectResult<u64> {
+        self.purge_records(self.list_chunks_except(chunk_keys, kept_part_ids)).await
+    }
+
+    /// Purges the keys of `headers`, which are records of one upload. Returns the bytes removed.
+    pub(super) async fn purge_records(
+        &self,
+        headers: BoxStream<'_, ObjectResult<RecordHeader>>,
+    ) -> ObjectResult<u64> {
         let _permit = self.upload_purge_permits.acquire().await.expect("the semaphore is never closed");
         let purge_chunk = |header: RecordHeader| async move {
-            if chunk_keys
-                .parse_chunk_key(&header.key)
-                .is_some_and(|name| kept_part_ids.contains(&name.part_id))
-            {
-                return Ok(0);
-            }
             reach_pause_point("before-chunk-purge");
             self.write_record(&header.key, Operation::Purge, Condition::Always).await?;
             Ok(header.retained_bytes)
         };
-        let byte_counts =
-            self.list_chunks(chunk_keys).map_ok(purge_chunk).try_buffer_unordered(MAX_CHUNK_PURGES_IN_FLIGHT);
+        let byte_counts = headers.map_ok(purge_chunk).try_buffer_unordered(MAX_CHUNK_PURGES_IN_FLIGHT);
         byte_counts.try_fold(0, |total, byte_count| future::ok(total + byte_count)).await
+    }
+
+    pub(super) fn list_chunks_except<'a>(
+        &self,
+        chunk_keys: &'a ChunkKeys,
+        part_ids: &'a HashSet<u64>,
+    ) -> BoxStream<'a, ObjectResult<RecordHeader>> {
+        let is_excepted =
+            |key: &Key| chunk_keys.parse_chunk_key(key).is_some_and(|name| part_ids.contains(&name.part_id));
+        self.list_chunks(chunk_keys)
+            .try_filter(move |header| future::ready(!is_excepted(&header.key)))
+            .boxed()
     }
 
     pub(super) fn list_chunks(

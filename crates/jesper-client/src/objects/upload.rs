@@ -129,7 +129,7 @@ impl Client {
         Ok(match marker.state {
             State::Open => false,
             State::Closed(_) => {
-                find_manifest(&Box::pin(self.read_saved_history(&marker.key)).await?, marker.id).is_some()
+                Box::pin(self.read_manifest_index(&marker.key)).await?.find_manifest(marker.id).is_some()
             }
             State::Aborted => true,
         })

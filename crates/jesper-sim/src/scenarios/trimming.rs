@@ -2,18 +2,22 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, SystemTime},
 };
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{
     Client, Consistency, Environment, Error, GetOptions, MissingState, ObjectError, ObjectResult, PageProof,
     ProofVerifier, PutOptions, RestoreOptions, RestoreTarget, Visibility, WriteOptions,
 };
 use jesper_types::{
     CHUNKS_NAMESPACE, JOBS_NAMESPACE, Key, KeyRange, Operation, RecordHeader, RequestId, TrimPoint,
-    UPLOADS_NAMESPACE, wire::Request,
+    UPLOADS_NAMESPACE, VersionRange,
+    wire::{Request, Response},
 };
 use parking_lot::Mutex;
 use rand::Rng;
@@ -47,6 +51,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     repeat_completion_after_trim,
     trim_after_interrupted_expiry,
     fork_below_trim_point,
+    remove_chunks_behind_long_history,
 ];
 
 const VERSION_COUNT: u64 = 6;
@@ -54,6 +59,8 @@ const VERSION_COUNT: u64 = 6;
 const CLOCK_STEP: i64 = 700 * SECOND as i64;
 /// Nodes learn other labs' clocks within this time.
 const CLOCK_SAMPLE_DELAY: u64 = 40 * SECOND;
+/// Such a history takes three windows.
+const LONG_HISTORY_VERSIONS: u64 = 1000;
 const PHASE_COUNT: i64 = 8;
 /// With it, about 15 links have a skip target.
 const LARGE_METADATA_BYTES: usize = 4000;
@@ -350,6 +357,83 @@ pub fn fork_below_trim_point(simulation: &mut Simulation, roles: Roles) -> Check
         Robustness,
         "no replica got the fork"
     );
+    Ok(())
+}
+
+/// A completion reads no history, a client reads each link once to find chunks, and so does a purge.
+pub fn remove_chunks_behind_long_history(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    simulation.retry_task(async |client| client.create_namespace(NAMESPACE, Visibility::Shared).await)?;
+    let link_count = Arc::new(AtomicU64::new(0));
+    let counter = link_count.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        if let Payload::Response(_, Ok(Response::Page(page))) = &packet.payload {
+            let links = page.records.iter().filter(|record| record.header.key == create_object_key(0));
+            counter.fetch_add(links.count() as u64, Ordering::Relaxed);
+        }
+        false
+    }));
+    let counter = link_count.clone();
+    let task = simulation.spawn_task(async move |client| {
+        let (key, records) = (&create_object_key(0), client.records());
+        let write = |operation| records.write(key.clone(), operation, WriteOptions::default());
+        let complete_upload = async || {
+            let upload = client.create_upload(key, PutOptions::default()).await?;
+            let part = upload.write_part(&b"value"[..]).await?;
+            upload.complete(&[part], PutOptions::default()).await
+        };
+        let expire_version = async |header: &RecordHeader| {
+            let versions = vec![VersionRange { first: header.version, last: header.version }];
+            write(Operation::Expire { versions, byte_count: header.value_size.into() }).await?;
+            client.finish_purge(key).await
+        };
+        let first = complete_upload().await?.into_inner().header;
+        let manifest =
+            records.get_value_of(client.lab(), &first).await?.expect("it is retained").into_inner();
+        let puts = stream::iter(0..LONG_HISTORY_VERSIONS).map(|_| write(create_put(0)));
+        puts.buffer_unordered(256).try_for_each(|_| async { Ok(()) }).await?;
+        counter.store(0, Ordering::Relaxed);
+        complete_upload().await?;
+        let completion_link_count = counter.load(Ordering::Relaxed);
+
+        client.finish_purge(key).await?;
+        counter.store(0, Ordering::Relaxed);
+        // This version follows the cached links, and refers to the chunks of the first.
+        let copy = write(Operation::Put { value: manifest, metadata: first.metadata.clone() }).await?;
+        complete_upload().await?;
+        let byte_counts = [expire_version(&first).await?, expire_version(&copy.header).await?];
+        ObjectResult::Ok((completion_link_count, byte_counts))
+    })?;
+    let result = simulation.join_task(task)?;
+    ensure!(
+        matches!(result, Ok((0, [0, 1..=u64::MAX]))),
+        Retention,
+        "the link count and removed bytes are {result:?}"
+    );
+    let expiry_link_count = link_count.load(Ordering::Relaxed);
+    ensure!(expiry_link_count < 50, Robustness, "two expiries have read {expiry_link_count} links");
+
+    simulation.set_clocks(CLOCK_STEP)?;
+    link_count.store(0, Ordering::Relaxed);
+    let purge = simulation.retry_task(async |client| client.purge(&create_object_key(0)).await)?;
+    let purge_link_count = link_count.load(Ordering::Relaxed);
+    ensure!(
+        purge_link_count < 2 * LONG_HISTORY_VERSIONS,
+        Robustness,
+        "a purge has read {purge_link_count} links"
+    );
+    let latest = simulation.list_latest_headers()?.remove(0);
+    ensure!(
+        latest.get_trimmed_before() == Some(purge.header.version),
+        Convergence,
+        "the purge has left {latest:?}"
+    );
+    let chunks: Vec<_> = simulation.retry_task(async |client| {
+        client
+            .list_headers(client.lab(), Key::get_namespace_range(CHUNKS_NAMESPACE), u64::MAX, false)
+            .try_collect()
+            .await
+    })?;
+    ensure!(chunks.is_empty(), Convergence, "the purge has left the chunks {chunks:?}");
     Ok(())
 }
 

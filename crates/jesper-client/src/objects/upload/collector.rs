@@ -100,7 +100,7 @@ impl Client {
         // Its marker stays too, because that of a snapshot suspends retention.
         if keeps_uncertain
             && self.has_loss_before_end(&page)
-            && find_manifest(&self.read_saved_history(&marker.key).await?, marker.id).is_none()
+            && self.read_manifest_index(&marker.key).await?.find_manifest(marker.id).is_none()
         {
             return Ok(None);
         }

@@ -11,7 +11,7 @@
 //! No trim frees a link with an id that a marker names. Once the marker is purged, writers refuse that id's retries.
 
 use bytes::Bytes;
-use futures::future;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
 use jesper_types::{Hash, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Shard};
@@ -89,7 +89,7 @@ impl Upload {
             // Without a quorum, the clean-up would only wait for another timeout.
             let has_quorum = !matches!(error, ObjectError::Record(Error::Unavailable(_)));
             if has_quorum && !self.marker.is_multipart && !closed.is_retry {
-                let _ = self.clean_up(true).await;
+                let _ = self.clean_up(Some(&[])).await;
             }
             return Err(error);
         }
@@ -129,7 +129,7 @@ impl Upload {
             Err(Error::Conflict { .. } | Error::QuotaExceeded(_) | Error::PermissionDenied(_))
                 if !self.marker.is_multipart =>
             {
-                self.clean_up(true).await
+                self.clean_up(Some(&[])).await
             }
             Err(_) => Ok(()),
         };
@@ -162,8 +162,8 @@ impl Upload {
             self.require_saved_chunks(chunks).await.map_err(classify_error)?;
             let replace_marker = client.replace_marker(&self.marker, version, State::Closed(request_id));
             if !replace_marker.await.map_err(classify_error)? || self.has_marker_loss() {
-                let history = client.read_saved_history(self.key()).await.map_err(classify_error)?;
-                let header = find_manifest(&history, self.id()).cloned().map(Box::new);
+                let index = client.read_manifest_index(self.key()).await.map_err(classify_error)?;
+                let header = index.find_manifest(self.id()).cloned().map(Box::new);
                 return Ok(header.map_or(ManifestOutcome::MarkerChanged, ManifestOutcome::Found));
             }
             version += 1;
@@ -223,7 +223,7 @@ impl Upload {
     /// shards, so a manifest can apply after the loss of a chunk. That version stays current, because another
     /// call can have confirmed it before the loss.
     async fn finish_completion(&self, chunks: &[SavedChunk]) -> ObjectResult<()> {
-        let clean_up = self.clean_up(self.marker.is_multipart);
+        let clean_up = self.clean_up(self.marker.is_multipart.then_some(chunks));
         match future::join(clean_up, self.require_saved_chunks(chunks)).await.1 {
             Err(ObjectError::Record(Error::Unavailable(answers))) => {
                 Err(Error::OutcomeUnknown(answers).into())
@@ -232,18 +232,32 @@ impl Upload {
         }
     }
 
-    /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker. If it cannot
+    /// Purges the unreferenced chunks outside `saved_chunks` if that is given, and then the marker. If it cannot
     /// purge the chunks, it deletes the marker, which ends the upload and leaves them to the collector.
     /// The manifest must be saved, or this call must be the only one that can have sent it.
-    async fn clean_up(&self, has_unreferenced_records: bool) -> ObjectResult<()> {
-        let purge_chunks = async {
-            let history = self.client.read_saved_history(self.key()).await?;
-            self.client.purge_unreferenced_chunks(self.key(), self.id(), &history).await
+    async fn clean_up(&self, saved_chunks: Option<&[SavedChunk]>) -> ObjectResult<()> {
+        let result = match saved_chunks {
+            Some(chunks) => Box::pin(self.purge_surplus_records(chunks)).await,
+            None => Ok(0),
         };
-        let result = if has_unreferenced_records { purge_chunks.await } else { Ok(0) };
         let operation = if result.is_ok() { Operation::Purge } else { Operation::Delete };
         self.client.write_record(&self.marker.build_key(), operation, Condition::Always).await?;
         Ok(())
+    }
+
+    /// Reads the key's history only if the upload has a chunk outside `saved_chunks`, to which another version can refer.
+    async fn purge_surplus_records(&self, saved_chunks: &[SavedChunk]) -> ObjectResult<u64> {
+        let client = &self.client;
+        if !saved_chunks.is_empty() {
+            let part_ids = saved_chunks.iter().map(|chunk| chunk.reference.name.part_id).collect();
+            let surplus: Vec<_> =
+                client.list_chunks_except(&self.chunk_keys, &part_ids).try_collect().await?;
+            if surplus.iter().all(|header| self.chunk_keys.parse_chunk_key(&header.key).is_none()) {
+                return client.purge_records(stream::iter(surplus).map(Ok).boxed()).await;
+            }
+        }
+        let index = client.read_manifest_index(self.key()).await?;
+        client.purge_chunks_except(self.key(), self.id(), &index.list_retained_uploads()).await
     }
 }
 
@@ -252,8 +266,8 @@ impl Client {
     /// but not if it is trimmed.
     /// Fails with [`ObjectError::LostChunk`] if a possible loss has removed a chunk of that version.
     pub async fn find_completed_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Option<ObjectInfo>> {
-        let history = self.read_saved_history(key).await?;
-        let Some(header) = find_manifest(&history, id) else { return Ok(None) };
+        let index = self.read_manifest_index(key).await?;
+        let Some(header) = index.find_manifest(id) else { return Ok(None) };
         Box::pin(self.require_no_lost_chunk(header, id)).await?;
         Ok(Some(self.describe_header(self.lab(), header.clone())))
     }
