@@ -167,7 +167,10 @@ impl Config {
             core_count: choose_value(rng, [None, None, Some(1), Some(2)]),
             bytes_per_second: choose_value(rng, [None, None, Some(125_000_000), Some(2_500_000)]),
             large_value_probability: if rng.random_bool(0.125) { 0.05 } else { 0.0 },
-            has_colluding_owner: matches!(threat, Threat::LyingLab(_)) && rng.random_bool(0.4),
+            // In a second owner's shards, the colluding one would be a second lying replica.
+            has_colluding_owner: matches!(threat, Threat::LyingLab(_))
+                && rng.random_bool(0.4)
+                && owner_count == 1,
             ..Self::new_fault_free(seed)
         }
     }

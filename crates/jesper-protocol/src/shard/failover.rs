@@ -17,10 +17,12 @@ use super::{
     term_opening::{cite_promises, count_required_promises, describe_adoption, permits_term_start},
     validation::REPLICA_MAJORITY,
 };
-use crate::{context::Context, gossip::Gossip, message::ShardMessage};
+use crate::{SECOND, context::Context, gossip::Gossip, message::ShardMessage};
 
 /// A term start cites up to five promises, and must fit in one message.
 const MAX_PROMISE_BYTES: usize = 256 << 10;
+/// An older report does not show that its sender is still reachable. The quorum check repeats its probes.
+const MAX_REPORT_AGE: u64 = 2 * SECOND;
 
 impl LocalShard {
     pub fn handle_promise(&mut self, context: &mut Context, gossip: &mut Gossip, promise: Signed<Promise>) {
@@ -197,20 +199,26 @@ impl LocalShard {
     /// Returns whether the reports since `started_at` show enough members that can promise. With fewer, a `Prepare` would
     /// stop the running writer and start no other.
     fn can_expect_promises(&self, context: &Context, started_at: Timestamp, signer: Option<Member>) -> bool {
-        let find_report = |member: &Member| self.reports.get_since(member, started_at);
+        let min_time = started_at.max(context.now.saturating_sub(MAX_REPORT_AGE));
+        let find_report = |member: &Member| self.reports.get_since(member, min_time);
         let can_promise =
             |replica: &Member| find_report(replica).is_some_and(|report| !report.is_catching_up);
         let remaining = Vec::from_iter(self.list_remaining_replicas(context));
-        let required_count = count_required_promises(self.get_log(context)).min(remaining.len());
         let is_exempt_from_promise = |signer: &Member| {
             *signer == context.me
                 || is_permanently_removed(context, signer)
                 || self.is_overdue_writer(context, signer)
         };
-        remaining.iter().filter(|replica| can_promise(replica)).count() >= required_count
+        remaining.iter().filter(|replica| can_promise(replica)).count()
+            >= self.count_expected_promises(context)
             && (remaining.len() >= QUORUM_SIZE
                 || signer
                     .is_none_or(|signer| is_exempt_from_promise(&signer) || find_report(&signer).is_some()))
+    }
+
+    /// Counts the replicas that must promise a term start, or else a forced seal.
+    pub(super) fn count_expected_promises(&self, context: &Context) -> usize {
+        count_required_promises(self.get_log(context)).min(self.list_remaining_replicas(context).count())
     }
 
     /// Returns whether a failed fetch has left this candidate without the index while the writer may still be serving.

@@ -1,6 +1,6 @@
 //! Scenarios in which slow disks, false reports or outdated nodes could leave a shard without a usable writer.
 
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use jesper_protocol::{PeerMessage, ShardMessage, message::Report};
 use jesper_types::*;
@@ -29,6 +29,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     delegate_to_node_without_source,
     write_through_unknown_node,
     write_through_last_of_many_nodes,
+    reconnect_candidate_with_outdated_reports,
+    reconnect_candidate_with_lost_prepares,
 ];
 
 const PURGED_VALUE: [u8; 16] = [0xa7; 16];
@@ -85,6 +87,54 @@ pub fn report_higher_promise_late(simulation: &mut Simulation, roles: Roles) -> 
         _ => {}
     }));
     withhold_promise_beside_higher_one(simulation, roles)
+}
+
+/// Two replicas have answered the candidate's quorum check before it is cut off.
+pub fn reconnect_candidate_with_outdated_reports(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let unreachable = roles.replicas[2..].iter().copied().map(Endpoint::Node).collect::<Vec<_>>();
+    simulation.block_links(&unreachable, &[Endpoint::Node(roles.writers[1])]);
+    reconnect_candidate(simulation, roles, |message| matches!(message, ShardMessage::Probe(_)))
+}
+
+/// The candidate passes its quorum check, and is cut off before any `Prepare` arrives.
+pub fn reconnect_candidate_with_lost_prepares(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    reconnect_candidate(simulation, roles, |message| matches!(message, ShardMessage::Prepare { .. }))
+}
+
+/// Cuts a candidate off after it has sent `is_last_message`, while the writer continues. It returns when the first two
+/// replicas are down, and must not depose that writer, because it could start no term.
+fn reconnect_candidate(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+    is_last_message: fn(&ShardMessage) -> bool,
+) -> CheckResult {
+    let (shard, candidate) = (simulation.list_targets()[0].shard, Endpoint::Node(writers[1]));
+    let has_sent = Rc::new(Cell::new(false));
+    let captured = has_sent.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| match &packet.payload {
+        Payload::Peer(PeerMessage::Shard(id, message)) if *id == shard && packet.source == candidate => {
+            captured.set(captured.get() || is_last_message(message));
+            matches!(message, ShardMessage::Prepare { .. })
+        }
+        _ => false,
+    }));
+    simulation.block_links(&simulation.list_endpoints(), &[Endpoint::Node(writers[0])]);
+    let write = Action::Write(simulation.create_put(create_key(0)));
+    simulation.start_call(0, simulation.pool.labs[0].id, write)?;
+    simulation.wait_until(MILLISECOND, 5 * SECOND, |_| {
+        Ok((!has_sent.get()).then_some("no campaign has started"))
+    })?;
+    simulation.run_for(1500 * MILLISECOND)?;
+    let node_count = simulation.nodes.len();
+    let list_nodes_except =
+        |excluded: &[usize]| Vec::from_iter((0..node_count).filter(|index| !excluded.contains(index)));
+    simulation.connect_only(&list_nodes_except(&writers[1..]));
+    simulation.run_for(2500 * MILLISECOND)?;
+    simulation.connect_only(&list_nodes_except(&replicas[..2]));
+    simulation.block_links(&[Endpoint::Node(writers[0])], &[candidate]);
+    simulation.run_for(2 * SECOND)?;
+    simulation.require_put()?;
+    simulation.finish_run()
 }
 
 /// A lab moves its replica to another node, and both nodes then report the highest term number.

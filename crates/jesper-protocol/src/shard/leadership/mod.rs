@@ -203,7 +203,7 @@ impl LocalShard {
         })
     }
 
-    /// Returns whether the campaign is superseded or has timed out.
+    /// Returns whether the campaign is superseded, has timed out, or needs a new quorum check.
     pub(super) fn has_campaign_ended(&self, context: &Context) -> bool {
         let Some(election) = self.role.as_candidate() else { return false };
         let nodes = self
@@ -213,7 +213,12 @@ impl LocalShard {
             .chain(self.get_quorum_head(context).map(|head| head.signer.node));
         let has_quorum_without = |node| self.count_other_available_replicas(context, node) >= QUORUM_SIZE;
         let replicas = &self.descriptor().replicas;
-        election.has_timed_out(context.now, nodes.filter(|node| !context.is_down(node)))
+        // A repeated `Prepare` would stop a writer that has continued while this node was cut off.
+        let has_lost_quorum = election.term().is_some()
+            && !replicas.iter().any(|replica| election.promises().contains_key(replica))
+            && self.count_available_replicas(context) < self.count_expected_promises(context);
+        has_lost_quorum
+            || election.has_timed_out(context.now, nodes.filter(|node| !context.is_down(node)))
             || election.is_superseded(context.now, replicas, self.list_promised_terms(), has_quorum_without)
     }
 
