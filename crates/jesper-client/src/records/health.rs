@@ -17,7 +17,7 @@ const MAX_FAILURE_COUNT: u64 = 7;
 /// The base round trip rises by at most this much per second, so that one low sample does not count forever.
 const BASE_DRIFT_US: u64 = 500;
 const SECOND_US: u64 = 1_000_000;
-/// Replicas whose round trips differ by much less than this serve equal shares of a download.
+/// Each chunk that a replica is sending makes it rank as if it were this much further away.
 const CHUNK_TRANSFER_US: u64 = 20_000;
 /// Distant replicas whose round trips differ by much less than this get equal shares of the reads.
 const DISTANT_SPREAD_US: u64 = 5_000;
@@ -45,6 +45,8 @@ pub(super) struct NodeHealth {
     /// Until this time, the node counts as overloaded, because it refused a write for that reason.
     pub overloaded_until: AtomicU64,
     pub upload_credit: Arc<super::submit::UploadCredit>,
+    /// Each unanswered request for a chunk holds a clone.
+    pub chunk_requests: Arc<()>,
 }
 
 #[derive(Default)]
@@ -83,16 +85,16 @@ pub(super) fn order_replicas(
         }
         if is_chunk {
             // Only votes measure a round trip, so an unmeasured replica would otherwise get every chunk.
-            latency = CHUNK_TRANSFER_US + if latency == 0 { max_latency } else { latency };
+            latency = if latency == 0 { max_latency } else { latency };
+            latency += CHUNK_TRANSFER_US * Arc::strong_count(&replicas[index].chunk_requests) as u64;
         }
         if is_current(index) && replicas[index].is_busy.load(Relaxed) {
             latency += BUSY_PENALTY_FACTOR * quorum_latency;
         }
         // Only the time in queues is randomized, or a slow replica would often rank before a distant one.
         let spread = match replicas[index].round_trip.get_minimum() {
-            Some(minimum @ DISTANT_ROUND_TRIP_US..) if !is_chunk => {
-                latency.saturating_sub(minimum) + DISTANT_SPREAD_US
-            }
+            _ if is_chunk => CHUNK_TRANSFER_US,
+            Some(minimum @ DISTANT_ROUND_TRIP_US..) => latency.saturating_sub(minimum) + DISTANT_SPREAD_US,
             _ => latency + 1,
         };
         (failure_count, 256 * latency + spread * u64::from(random.to_le_bytes()[index]), index)
@@ -270,6 +272,16 @@ mod tests {
         };
         assert_eq!(list_used_replicas([0, 100, 300, 900, 2000]), [true; 5]);
         assert_eq!(list_used_replicas([0, 100, 900, 80_000, 80_000]), [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn concurrent_chunks_use_every_replica_despite_a_lucky_measurement() {
+        let replicas = [80_000, 240_000, 240_000, 240_000, 0].map(create_health);
+        let request_chunk =
+            |random| replicas[order_replicas(&replicas, true, 0, random)[0]].chunk_requests.clone();
+        let _requests = Vec::from_iter((0..58).map(request_chunk));
+        let counts = replicas.each_ref().map(|health| Arc::strong_count(&health.chunk_requests) - 1);
+        assert_eq!(counts, [18, 10, 10, 10, 10]);
     }
 
     #[test]

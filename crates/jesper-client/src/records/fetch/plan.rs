@@ -94,7 +94,7 @@ impl<E: Environment> Fetch<'_, E> {
             Some(limit) => Request::PageFreshness { shard, range, limit },
             _ => Request::Freshness { shard, range },
         };
-        self.send_request(request, Purpose { voter_index, min_counter: None, state });
+        self.send_request(request, Purpose { voter_index, min_counter: None, state, _chunk_request: None });
     }
 
     /// More votes are needed for a quorum, or to bypass a newer commit that no replica serves in time.
@@ -179,8 +179,12 @@ impl<E: Environment> Fetch<'_, E> {
             watermark_sequence: self.request.watermark.map(|head| head.counter.sequence),
             known_head: self.known_head.as_ref().map(|head| head.hash),
         };
-        let purpose =
-            Purpose { voter_index: index, min_counter: Some(min_counter), state: CallState::Expected };
+        let purpose = Purpose {
+            voter_index: index,
+            min_counter: Some(min_counter),
+            state: CallState::Expected,
+            _chunk_request: self.request.is_chunk().then(|| self.get_health(index).chunk_requests.clone()),
+        };
         self.send_request(Request::Read(request), purpose);
     }
 
