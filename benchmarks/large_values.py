@@ -31,6 +31,7 @@ SMALL_PUT_OPTIONS = "uniform --owners 1 --rate 50 --value-size 1000 --reads-per-
 class Network:
     binaries: Path
     directory: Path
+    source: Path
     # One per lab's node, and then one per lab's client.
     namespaces: list[str]
 
@@ -53,13 +54,12 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory() as directory_name, contextlib.ExitStack() as stack:
         namespaces = [f"jl{os.getpid()}-{index}" for index in range(2 * LAB_COUNT)]
-        network = Network(arguments.binaries.resolve(), Path(directory_name), namespaces)
-        start_network(arguments, network, stack)
-        start_pool(arguments, network)
-        source = network.directory / "source"
-        source.mkdir()
+        source = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.source_parent)))
         for index in range(arguments.file_count):
             write_random_file(source / str(index), arguments.mib)
+        network = Network(arguments.binaries.resolve(), Path(directory_name), source, namespaces)
+        start_network(arguments, network, stack)
+        start_pool(arguments, network)
         byte_count = arguments.file_count * arguments.mib << 20
         for index, step in enumerate(arguments.steps):
             row = STEPS[step](network, arguments, index, byte_count)
@@ -69,9 +69,9 @@ def main() -> None:
 def measure_put(network: Network, arguments: argparse.Namespace, index: int, byte_count: int) -> dict[str, float]:
     sent_bytes, start = network.count_bytes(0, "tx"), time.monotonic()
     with ThreadPoolExecutor() as executor:
-        upload = "sync {0}/source lab-{1:02}:data/{2}".format
+        upload = "sync {0} lab-{1:02}:data/{2}".format
         labs = range(arguments.loading_labs)
-        list(executor.map(lambda lab: network.run_client(lab, upload(network.directory, lab, index)), labs))
+        list(executor.map(lambda lab: network.run_client(lab, upload(network.source, lab, index)), labs))
     rate = round(byte_count / (time.monotonic() - start) / 1e6, 1)
     return {"mb_s": rate, "owner_bytes": round((network.count_bytes(0, "tx") - sent_bytes) / byte_count, 2)}
 
@@ -81,7 +81,7 @@ def measure_get(network: Network, arguments: argparse.Namespace, _: int, byte_co
     copy, start = network.directory / "copy", time.monotonic()
     network.run_client(0, f"sync lab-00:data/{arguments.steps.index('put')} {copy}")
     rate = round(byte_count / (time.monotonic() - start) / 1e6, 1)
-    for path in (network.directory / "source").iterdir():
+    for path in network.source.iterdir():
         assert filecmp.cmp(path, copy / path.name, shallow=False), f"the copy of {path.name} differs"
     shutil.rmtree(copy)
     shares = [(network.count_bytes(lab, "tx") - initial) / byte_count for lab, initial in enumerate(initial_bytes, 1)]
@@ -138,6 +138,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("binaries", type=Path, help="the directory of jesper and jesper-bench")
     parser.add_argument("steps", nargs="+", choices=STEPS, help="get and repair need an earlier put")
     parser.add_argument("--mib", type=int, default=2048, help="per file; TMPDIR needs 8 times the files per put")
+    parser.add_argument("--source-parent", default="/var/tmp", help="not on tmpfs, whose files `sync` reads three times")
     parser.add_argument("--file-count", type=int, default=1)
     parser.add_argument("--loading-labs", type=int, default=1, choices=range(1, LAB_COUNT + 1))
     parser.add_argument("--small-put-seconds", type=int, default=8)
