@@ -122,6 +122,26 @@ fn conflict_is_reported_only_if_no_attempt_can_still_apply() {
 }
 
 #[test]
+fn repeated_uploads_of_a_large_value_do_not_postpone_its_timeout() {
+    let mut pool = FakePool::new();
+    pool.put("a", "theirs");
+    let (client, mut progress_count) = (create_client(&pool), 0);
+    let options = WriteOptions { condition: Condition::NotLive, is_retry: true, ..WriteOptions::default() };
+    let write = client.write(create_key("a"), create_put(&"x".repeat(1 << 20)), options);
+    let started_at = client.environment().get_time();
+    let result = run_operation(&client, write, |_, request| match request {
+        Request::Write(_) => Response::Conflict { version: 1 },
+        Request::UploadStatus { .. } => {
+            progress_count += 1;
+            Response::UploadStatus(UploadStatus { credit_bytes: 1 << 24, progress_count })
+        }
+        _ => pool.respond(request),
+    });
+    assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+    assert!(u128::from(client.environment().get_time() - started_at) < 2 * client.timeout().as_micros());
+}
+
+#[test]
 fn refusal_after_a_lost_attempt_has_an_unknown_outcome() {
     let refuse = || Reaction::from(Response::Refused(Refusal::QuotaExceeded("10 TB".into())));
     assert!(matches!(write_with_responses(|_, _| refuse()), Err(Error::QuotaExceeded(_))));

@@ -9,7 +9,7 @@ use std::pin::pin;
 use futures::future::{Either, select};
 use jesper_types::{
     NodeId, Operation, Timestamp,
-    wire::{Condition, LARGE_VALUE_BYTES, Request, UploadStatus, WriteRequest},
+    wire::{Condition, LARGE_VALUE_BYTES, Refusal, Request, UploadStatus, WriteRequest},
 };
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     upload_credit::{CreditPermit, POLL_INTERVAL_US},
 };
 use crate::{
-    Result,
+    NodeOutcome, Result,
     records::{Environment, SavedWrite, exchange::Exchange},
 };
 
@@ -25,6 +25,8 @@ use crate::{
 const WAIT_INTERVAL_US: u64 = 500_000;
 /// A lone value causes no poll before it has been in flight for this time.
 const FIRST_POLL_DELAY_US: u64 = 250_000;
+/// Sending a value again and again is no progress, so its timeout no longer restarts after this many failures.
+const MAX_WASTED_UPLOADS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Upload {
@@ -154,7 +156,21 @@ impl<E: Environment> Submission<'_, E> {
         index.filter(|_| self.has_large_value())
     }
 
+    /// Counts an attempt that has failed with `answer`.
+    pub(super) fn record_wasted_upload(&mut self, answer: &NodeOutcome) {
+        self.attempts.wasted_upload_count += match answer {
+            // The pauses between such attempts grow until they reach the timeout, and seals are finite.
+            NodeOutcome::Refused(Refusal::Overloaded { .. } | Refusal::Moved(_)) => 0,
+            // The writer has had the value, and only the condition's outcome is open.
+            NodeOutcome::UnconfirmedConflict => MAX_WASTED_UPLOADS,
+            _ => 1,
+        };
+    }
+
     fn restart_timeout(&mut self, active_at: Timestamp) {
+        if self.attempts.wasted_upload_count >= MAX_WASTED_UPLOADS {
+            return;
+        }
         let timeout = u64::try_from(self.exchange.client.timeout().as_micros()).unwrap_or(u64::MAX);
         self.exchange.deadline = self.exchange.deadline.max(active_at.saturating_add(timeout));
     }

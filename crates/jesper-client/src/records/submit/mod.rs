@@ -48,6 +48,8 @@ pub(super) struct Attempts {
     has_lost_attempt: bool,
     failures: Vec<Failure>,
     searched_counter: Option<RecordCounter>,
+    /// See [`Submission::record_wasted_upload`].
+    wasted_upload_count: u32,
 }
 
 struct Failure {
@@ -89,7 +91,12 @@ enum Purpose {
 
 impl Attempts {
     pub fn new(is_retry: bool) -> Self {
-        Self { has_lost_attempt: is_retry, failures: Vec::new(), searched_counter: None }
+        Self {
+            has_lost_attempt: is_retry,
+            failures: Vec::new(),
+            searched_counter: None,
+            wasted_upload_count: 0,
+        }
     }
 
     /// Returns `error`, or an unknown outcome if an earlier attempt may have taken effect.
@@ -177,7 +184,9 @@ impl<'a, E: Environment> Submission<'a, E> {
                     return Err(self.create_error());
                 }
                 Event::Sealed => {
-                    *self.attempts = Attempts::new(self.has_open_attempt());
+                    let Attempts { wasted_upload_count, .. } = *self.attempts;
+                    *self.attempts =
+                        Attempts { wasted_upload_count, ..Attempts::new(self.has_open_attempt()) };
                     return Ok(None);
                 }
             };
@@ -297,6 +306,9 @@ impl<'a, E: Environment> Submission<'a, E> {
             NodeOutcome::Refused(refusal) => matches!(refusal, Refusal::OutcomeUnknown(_)),
             _ => matches!(answer, NodeOutcome::Invalid(_)),
         };
+        if purpose == Purpose::Attempt {
+            self.record_wasted_upload(&answer);
+        }
         let count = self.attempts.find_failure(node).map_or(0, |failure| failure.count);
         let hint = match answer {
             NodeOutcome::Refused(Refusal::NotWriter { hint }) => {
