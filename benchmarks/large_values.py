@@ -138,7 +138,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("binaries", type=Path, help="the directory of jesper and jesper-bench")
     parser.add_argument("steps", nargs="+", choices=STEPS, help="get and repair need an earlier put")
     parser.add_argument("--mib", type=int, default=2048, help="per file; TMPDIR needs 8 times the files per put")
-    parser.add_argument("--source-parent", default="/var/tmp", help="not on tmpfs, whose files `sync` reads three times")
+    parser.add_argument(
+        "--source-parent", default="/var/tmp", help="not on tmpfs, whose files `sync` reads three times"
+    )
     parser.add_argument("--file-count", type=int, default=1)
     parser.add_argument("--loading-labs", type=int, default=1, choices=range(1, LAB_COUNT + 1))
     parser.add_argument("--small-put-seconds", type=int, default=8)
