@@ -64,6 +64,8 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [gossip](gossip.md) | Neighbours on hash-ordered rings spread evidence and owners' sizes |
 | [background-cost](background-cost.md) | Gossip, probes and ticks only on demand halve an idle node's cost; a new fork causes no query |
 | [namespace-grants](namespace-grants.md) | A grant to another lab is a user without permissions, so it inherits every rule of a revocation |
+| [rolling-upgrades](rolling-upgrades.md) | Releases only append variants, and sponsors activate a level's formats, so labs upgrade one at a time and can go back |
+| [removed-labs](removed-labs.md) | Each node erases a removed lab's data after a signed period of its own uptime |
 | [amendments](amendments.md) | One signed certificate holds all changeable settings; the lease period must not follow it |
 
 ## Quotas and overload

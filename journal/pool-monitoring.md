@@ -22,3 +22,12 @@ The page is rendered on the server with escaping templates and has no script. Th
 
 `scripts/test-alerts` runs Prometheus 2.42 with the shipped rules while the quota fills, one and then three labs stop, they return, three disks are replaced and all nodes stop. The expected rule was pending or firing at
 each step, and the outage's rules cleared. The rules for forks, free disk and versions were only evaluated without an error, not triggered. A model looked at the page in Chromium during an outage.
+
+## Log lines
+
+After outages, a drain, repairs, an admission and a removal, one node's log of release 0.4.1 had 29 lines, none of which explained an outage. Nodes now log terms, seals,
+peers that go down or return, and repairs. Another lab can cause most of these at will, and a lab's outage causes hundreds at once.
+
+A limit at each statement would have needed state in the protocol, and would have missed the older statements. One token bucket per call site, in the process's
+subscriber, covers them all. It runs before a line's fields are evaluated, so an omitted line costs a clock reading and a lookup. A write or read reaches no statement.
+The failure detector only records its changes, which the next tick logs.

@@ -23,7 +23,7 @@ from pool_seeds import build_seed_options, get_test_seed
 from workspace import Workspace, wait_until
 
 LABS = [f"lab-{index:02}" for index in range(8)]
-VERSION_MISMATCH = re.compile(rb"uses wire protocol version \d+, but this process uses version \d+")
+VERSION_MISMATCH = re.compile(rb"has level \d+, but this process has level \d+")
 
 
 class Upgrade:

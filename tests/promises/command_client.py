@@ -8,7 +8,7 @@ import secrets
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -48,8 +48,9 @@ def parse_lab(name: str) -> int:
 
 
 class CommandClient:
-    def __init__(self, pool_directory: Path, lab: int) -> None:
+    def __init__(self, pool_directory: Path, lab: int, variables: Mapping[str, str] | None = None) -> None:
         self.pool_directory = pool_directory
+        self.variables = dict(variables or {})
         self.lab = lab
 
     def run_command(self, *arguments: object, stdin: str = "") -> list[dict[str, Any]]:
@@ -57,7 +58,7 @@ class CommandClient:
         variables = {"JESPER_CONFIG": str(lab_directory / "client.toml"), "JESPER_LAB_DIR": str(lab_directory)}
         result = subprocess.run(
             [find_binary("jesper"), "--json", *map(str, arguments)],
-            env=os.environ | variables,
+            env=os.environ | variables | self.variables,
             input=stdin,
             capture_output=True,
             text=True,

@@ -6,7 +6,7 @@ import random
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,6 +32,8 @@ class Workload:
     operations_per_second: int = 100
     key_count: int = 50
     forking_lab: int | None = None
+    # Added to the clients' environment.
+    variables: Mapping[str, str] | None = None
 
     def create_request(self) -> Operation:
         (name,) = random.choices(list(OPERATION_WEIGHTS), list(OPERATION_WEIGHTS.values()))
@@ -79,7 +81,7 @@ def create_writer_fork(lab: int, at_us: int) -> list[Operation]:
 def record_load(pool_directory: Path, workload: Workload) -> list[Operation]:
     with ThreadPoolExecutor() as executor:
         commands = executor.submit(record_commands, pool_directory, workload)
-        return replay_trace(pool_directory, workload.generate_trace()) + commands.result()
+        return replay_trace(pool_directory, workload.generate_trace(), variables=workload.variables) + commands.result()
 
 
 def record_commands(pool_directory: Path, workload: Workload) -> list[Operation]:
@@ -92,11 +94,11 @@ def record_commands(pool_directory: Path, workload: Workload) -> list[Operation]
             request = {"op": "tier", "lab": request["lab"], "recount": random.random() < 0.5}
         if request["op"] == "get":
             request["allow_stale"] = random.random() < 0.3
-        result = CommandClient(pool_directory, request["lab"]).record_operation(request)
+        result = CommandClient(pool_directory, request["lab"], workload.variables).record_operation(request)
         history.append(result)
         if request["op"] == "get" and "version" in result:
             update = {"op": "put", "namespace": NAMESPACE, "key": request["key"], "size": 32}
-            owner = CommandClient(pool_directory, request["owner"])
+            owner = CommandClient(pool_directory, request["owner"], workload.variables)
             history.append(owner.record_operation(update | {"if_version": result["version"]}))
     return history
 
@@ -124,7 +126,12 @@ def resume_forked_shards(pool_directory: Path) -> None:
 
 
 def replay_trace(
-    pool_directory: Path, trace: list[Operation], *options: str, start_seconds: int = 0, thread_count: int = 2
+    pool_directory: Path,
+    trace: list[Operation],
+    *options: str,
+    start_seconds: int = 0,
+    thread_count: int = 2,
+    variables: Mapping[str, str] | None = None,
 ) -> list[Operation]:
     """Returns the history with Unix times. Ignores the verdict of `jesper-bench`, which sees only its own writes."""
     with tempfile.TemporaryDirectory() as directory:
@@ -134,7 +141,7 @@ def replay_trace(
         arguments = [f"--dir={pool_directory}", f"--history={history_path}", f"--start-at={start_seconds}", *options]
         command = [str(find_binary("jesper-bench")), "replay", f"--threads={thread_count}", str(trace_path), *arguments]
         # Release 0.1.0, which run_plan.py also runs, ignores the variable but would reject the option.
-        environment = os.environ | {"JESPER_BENCH_MONOTONIC_OFFSET_US": str(MONOTONIC_OFFSET_US)}
+        environment = os.environ | {"JESPER_BENCH_MONOTONIC_OFFSET_US": str(MONOTONIC_OFFSET_US), **(variables or {})}
         result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
         history = read_operations(history_path) if history_path.exists() else []
     if not history and "cannot create namespace" in result.stderr:

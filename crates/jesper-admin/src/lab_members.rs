@@ -61,6 +61,7 @@ impl LabDirectory {
                 .or(derive_metrics_address(listen_address, METRICS_PORT_OFFSET)),
             disk_limit_bytes: options.disk_limit_bytes,
             relay_bytes_per_second: None,
+            addresses: Default::default(),
             jobs: options.jobs.clone(),
             data_keys: self.get_data_keys(),
         };
@@ -123,6 +124,9 @@ impl LabDirectory {
             secret_key,
             state_directory,
             timeout: None,
+            proxy: None,
+            no_proxy: Vec::new(),
+            addresses: Default::default(),
             data_keys,
         };
         self.pending_files.stage_config(&config, &path)?;

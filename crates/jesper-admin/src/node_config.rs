@@ -1,5 +1,6 @@
 //! The node config, `node.toml`: a node's secret keys and local settings.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -32,6 +33,9 @@ pub struct NodeConfig {
     pub disk_limit_bytes: Option<u64>,
     /// The most that the node sends as a relay of other labs' large values. The default is 250 MB a second.
     pub relay_bytes_per_second: Option<u64>,
+    /// By another node's published `HOST:PORT`, the one to dial instead.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub addresses: BTreeMap<String, String>,
     #[serde(default)]
     pub jobs: WorkerSettings,
     /// The scheduler and retention read the lab's private namespaces with these.

@@ -180,6 +180,11 @@ impl NodeOutcomes {
             "retry later, with fewer concurrent requests"
         } else if self.list_violations().next().is_some() {
             "retry, and report the nodes with invalid answers to the pool's operators"
+        } else if self.0.len() > QUORUM_SIZE
+            && count_answers(|answer| matches!(answer, NodeOutcome::Unreachable(_))) == self.0.len()
+        {
+            "run `jesper status`. If that reaches no node, check the network and the proxy in the client config, or if the \
+             nodes have moved, run `jesper pool refresh HOST:PORT` with the address of a current one"
         } else {
             "run `jesper status` to find the nodes that are down or slow, then retry, with a longer timeout if needed"
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::{Buf, Bytes};
+use jesper_types::Level;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -27,7 +28,7 @@ use crate::lab_buffers::BufferCharge;
 use crate::sequencer::{Resend, Sequencer};
 use crate::stream::{IO_QUANTUM_BYTES, SecureStream};
 use crate::tls::TlsSession;
-use crate::{Direction, Lane, MAX_FRAME_BYTES, NetError, PROTOCOL_VERSION, Rejection, Responder, Session};
+use crate::{ANY_LAB, Direction, Lane, MAX_FRAME_BYTES, NetError, Rejection, Responder, Session};
 
 /// A dialer closes a connection after one to two such periods without traffic. An acceptor waits three times
 /// as long, so that its close does not race with a request.
@@ -39,17 +40,24 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// An endpoint logs at most one version mismatch per interval, because anyone can cause one.
 const VERSION_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Serves the connection until it fails or is closed. `listening_socket` is an acceptor's.
+/// The UDP socket that a connection can use.
+pub(crate) enum DatagramSource {
+    /// One of the endpoint's sockets for dialed connections.
+    Dialer,
+    Listener(Arc<DatagramSocket>),
+}
+
+/// Serves the connection until it fails or is closed. Without `datagram_source`, it uses only TCP.
 pub(crate) async fn run_connection(
     socket: TcpStream,
     session: TlsSession,
-    listening_socket: Option<Arc<DatagramSocket>>,
+    datagram_source: Option<DatagramSource>,
     guard: LinkGuard,
 ) {
     let is_dialer = guard.lane.is_some();
     let sequencer = Sequencer::new(Instant::now(), session.round_trip);
     let mut connection = Connection {
-        path_setup: Some((session.datagram_secrets, listening_socket)),
+        path_setup: datagram_source.map(|source| (session.datagram_secrets, source)),
         stream: SecureStream::new(socket, session, guard.shared.counters.clone()),
         path: None,
         sequencer_timer: None,
@@ -83,7 +91,7 @@ pub(crate) async fn run_connection(
 struct Connection {
     stream: SecureStream,
     /// Present until the hello.
-    path_setup: Option<(DatagramSecrets, Option<Arc<DatagramSocket>>)>,
+    path_setup: Option<(DatagramSecrets, DatagramSource)>,
     /// Only the control lane has one.
     path: Option<DatagramPath>,
     sequencer_timer: Option<Pin<Box<Sleep>>>,
@@ -190,12 +198,12 @@ impl Connection {
 
     /// Dispatches the frames of the datagrams that are next in order, and returns the count of bytes received.
     fn receive_datagrams(&mut self, waker: &Waker) -> Result<usize, NetError> {
-        if let Some((secrets, socket)) = self.path_setup.take_if(|_| self.dispatcher.has_hello)
+        if let Some((secrets, source)) = self.path_setup.take_if(|_| self.dispatcher.has_hello)
             && self.dispatcher.is_control_lane
         {
-            self.path = match self.dispatcher.is_dialer {
-                true => DatagramPath::new_dialer(&self.stream, secrets),
-                false => socket.and_then(|socket| DatagramPath::new_acceptor(&self.stream, secrets, socket)),
+            self.path = match source {
+                DatagramSource::Dialer => DatagramPath::new_dialer(&self.stream, secrets),
+                DatagramSource::Listener(socket) => DatagramPath::new_acceptor(&self.stream, secrets, socket),
             };
         }
         let Some(path) = &mut self.path else { return Ok(0) };
@@ -274,12 +282,12 @@ impl Connection {
         };
     }
 
-    fn log_version_mismatch(&self, remote_version: u16) {
+    fn log_version_mismatch(&self, remote_level: Level) {
         let mut logged_at = self.dispatcher.guard.shared.version_mismatch_logged_at.lock();
         if logged_at.is_none_or(|time| time.elapsed() >= VERSION_LOG_INTERVAL) {
             *logged_at = Some(Instant::now());
             let remote_address = self.stream.get_remote_address().ok().map(tracing::field::display);
-            tracing::warn!(remote_address, "{}", create_version_error(remote_version));
+            tracing::warn!(remote_address, "{}", self.dispatcher.create_version_error(remote_level));
         }
     }
 
@@ -312,13 +320,16 @@ struct Dispatcher {
 impl Dispatcher {
     fn handle_hello(&mut self, payload: &[u8]) -> Result<(), NetError> {
         let shared = &self.guard.shared;
-        let hello = Hello::decode(payload, &shared.identity.pool_id)?;
-        if self.is_dialer && hello.lab != self.guard.peer.lab {
+        let hello = Hello::decode(payload, &shared.identity.pool_id, &shared.identity.levels)?;
+        if !self.is_dialer {
+            self.guard.peer.lab = hello.lab;
+        } else if hello.lab != self.guard.peer.lab
+            && (shared.handler.is_some() || self.guard.peer.lab != ANY_LAB)
+        {
             return Err(Rejection::NotMember("the node belongs to another lab".into()).into());
         }
-        self.guard.peer.lab = hello.lab;
         if let Some(handler) = &shared.handler {
-            self.session = Some(handler.authorize(&self.guard.peer)?);
+            self.session.insert(handler.authorize(&self.guard.peer)?).set_remote_level(hello.level);
             self.charge = Some(shared.lab_buffers.create_charge(hello.lab));
         }
         if !self.is_dialer {
@@ -329,12 +340,17 @@ impl Dispatcher {
                 self.guard.link.send_frame(Kind::Hello, 0, &self.guard.shared.build_hello(hello.lane))?;
             }
         }
+        self.guard.link.remote_level.get_or_init(|| hello.level);
         if let Some(instance_id) = hello.instance_id {
             self.guard.register_established(hello.lane, instance_id);
         }
         (self.has_hello, self.guard.unauthenticated_permit) = (true, None);
         self.is_control_lane = hello.lane == Lane::Control;
         Ok(())
+    }
+
+    fn create_version_error(&self, remote: Level) -> NetError {
+        NetError::IncompatibleVersion { local: *self.guard.shared.identity.levels.end(), remote }
     }
 
     /// Dispatches the frames of a datagram or a resend.
@@ -358,7 +374,7 @@ impl Dispatcher {
             (Kind::Dropped, _) if self.has_hello => link.complete_request(request_id, Err(NetError::Dropped)),
             (Kind::Reject, _) => {
                 return Err(match decode_payload(payload)? {
-                    Rejection::UnsupportedVersion { expected, .. } => create_version_error(expected),
+                    Rejection::UnsupportedVersion { expected, .. } => self.create_version_error(expected),
                     rejection => NetError::Rejected(rejection),
                 });
             }
@@ -383,8 +399,4 @@ impl FrameSink for Dispatcher {
         self.sequencer.record_stream_frame(HEADER_BYTES + frame.payload().len());
         self.dispatch_frame(frame)
     }
-}
-
-fn create_version_error(remote: u16) -> NetError {
-    NetError::IncompatibleVersion { local: PROTOCOL_VERSION, remote }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
+use jesper_types::Level;
 use parking_lot::{Mutex, RwLock};
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -15,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::run_connection;
+use crate::connection::{DatagramSource, run_connection};
 use crate::connection_limit::{ConnectionLimit, UnauthenticatedPermit};
 use crate::datagram_socket::{DatagramSocket, DialerSockets};
 use crate::dial_limit::{DialLimit, get_max_open_files};
@@ -23,10 +24,13 @@ use crate::frame::{EncodedMessage, Hello, Kind};
 use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
 use crate::resolver::Resolver;
+use crate::routing::Route;
 use crate::statistics::Counters;
 use crate::stream::{configure_socket, connect_socket, create_socket, limit_unsent_bytes};
+use crate::tls::TlsSession;
 use crate::{
-    Handler, Identity, Lane, NetError, PROTOCOL_VERSION, PeerId, PendingResponse, Statistics, TransferClock,
+    ANY_LAB, Handler, Identity, KeyBytes, LabBytes, Lane, NetError, PeerId, PendingResponse, Routing,
+    Statistics, TransferClock,
 };
 
 /// The time allowed for the TCP and TLS handshakes together.
@@ -60,6 +64,28 @@ impl Endpoint {
     /// An endpoint that also receives messages and requests, over dialed and accepted connections alike.
     pub fn new_node(identity: Identity, handler: Arc<dyn Handler>) -> Self {
         Self::new(identity, Some(handler))
+    }
+
+    /// Sets how addresses are dialed. It panics if the endpoint has been used.
+    pub fn with_routing(mut self, routing: Routing) -> Self {
+        Arc::get_mut(&mut self.shared).expect("no task uses the endpoint yet").routing = routing;
+        self
+    }
+
+    /// Returns a client endpoint with this one's identity and routing, and its own links.
+    pub fn create_client(&self) -> Self {
+        Self::new_client(self.shared.identity.clone()).with_routing(self.shared.routing.clone())
+    }
+
+    /// Returns the key that the process at `address` proves, which says nothing about its membership.
+    pub async fn fetch_node_key(&self, address: &str) -> Result<KeyBytes, NetError> {
+        let route = self.shared.find_route(address)?;
+        Ok(self.shared.dial_route(ANY_LAB, &route).await?.0.remote_key)
+    }
+
+    /// Returns the highest level of `peer`, if its hello has arrived on the link of `lane`.
+    pub fn get_remote_level(&self, peer: PeerId, lane: Lane) -> Option<Level> {
+        self.shared.slots.read().get(&(peer, lane))?.get_link()?.ok()?.remote_level.get().copied()
     }
 
     /// Queues a one-way message. A later loss is reported through [`Handler::handle_link_down`].
@@ -173,6 +199,7 @@ impl Endpoint {
             version_mismatch_logged_at,
             dialer_sockets: DialerSockets::default(),
             resolver: Resolver::default(),
+            routing: Routing::default(),
             instance_id,
             slots,
         };
@@ -243,6 +270,7 @@ pub(crate) struct Shared {
     /// Only a client has one.
     dial_limit: Option<Arc<DialLimit>>,
     resolver: Resolver,
+    routing: Routing,
     instance_id: u64,
     slots: RwLock<foldhash::HashMap<(PeerId, Lane), Slot>>,
 }
@@ -250,12 +278,32 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn build_hello(&self, lane: Lane) -> Hello {
         Hello {
-            version: PROTOCOL_VERSION,
+            level: *self.identity.levels.end(),
+            min_level: *self.identity.levels.start(),
             pool_id: self.identity.pool_id,
             lane,
             instance_id: self.handler.is_some().then_some(self.instance_id),
             lab: self.identity.lab,
         }
+    }
+
+    fn find_route(&self, address: &str) -> Result<Route, NetError> {
+        let result = self.routing.find_route(address);
+        result.map_err(|error| NetError::Unreachable { address: address.into(), cause: error.to_string() })
+    }
+
+    /// `lab` is charged for the lookup of a host name.
+    async fn dial_route(&self, lab: LabBytes, route: &Route) -> Result<(TlsSession, TcpStream), NetError> {
+        let addresses = self.resolver.resolve_address(lab, route.get_first_hop()).await;
+        let handshake = async {
+            let mut socket = route.open_tunnel(connect_socket(addresses?.into_iter()).await?).await?;
+            if self.handler.is_none() {
+                limit_unsent_bytes(&socket);
+            }
+            Ok((self.identity.connect_tls(&mut socket).await?, socket))
+        };
+        let result = limit_handshake(handshake).await;
+        result.map_err(|error| NetError::Unreachable { address: route.to_string(), cause: error.to_string() })
     }
 
     fn remove_closed_link(&self, slot_key: (PeerId, Lane)) {
@@ -388,25 +436,22 @@ async fn run_dialer(mut guard: LinkGuard, address: String, lane: Lane) {
         },
         None => None,
     };
-    let addresses = guard.shared.resolver.resolve_address(guard.peer.lab, &address).await;
-    let handshake = async {
-        let mut socket = connect_socket(addresses?.into_iter()).await?;
-        if guard.shared.handler.is_none() {
-            limit_unsent_bytes(&socket);
-        }
-        Ok((guard.shared.identity.connect_tls(&mut socket).await?, socket))
+    let dial = async {
+        let route = guard.shared.find_route(&address)?;
+        Ok((guard.shared.dial_route(guard.peer.lab, &route).await?, route.has_proxy()))
     };
     let result = tokio::select! {
-        result = limit_handshake(handshake) => result,
+        result = dial => result,
         reason = guard.link.wait_for_close() => return drop(guard.close(reason)),
     };
     let reason = match result {
         Ok(_) if !guard.link.mark_connected() => return,
-        Ok((session, socket)) if session.remote_key == guard.peer.key => {
-            return run_connection(socket, session, None, guard).await;
+        Ok(((session, socket), has_proxy)) if session.remote_key == guard.peer.key => {
+            return run_connection(socket, session, (!has_proxy).then_some(DatagramSource::Dialer), guard)
+                .await;
         }
         Ok(_) => NetError::WrongKey { address },
-        Err(error) => NetError::Unreachable { address, cause: error.to_string() },
+        Err(error) => error,
     };
     guard.close(reason);
 }
@@ -435,7 +480,7 @@ async fn run_acceptor(
             let peer = PeerId { lab: [0; 16], key: session.remote_key };
             let guard = LinkGuard { shared, link, peer, lane: None, unauthenticated_permit: Some(permit) };
             tokio::select! {
-                () = run_connection(socket, session, datagram_socket, guard) => {}
+                () = run_connection(socket, session, datagram_socket.map(DatagramSource::Listener), guard) => {}
                 Ok(()) = eviction => tracing::debug!("closed the oldest connection without a valid hello"),
             }
         }

@@ -11,10 +11,9 @@ pub enum NetError {
     /// The process at the address does not hold the expected key.
     #[error("the process at {address} does not hold the expected node key")]
     WrongKey { address: String },
-    /// The remote endpoint rejected this endpoint's hello because of its version.
+    /// The remote endpoint rejected this endpoint's hello because the two have no common level.
     #[error(
-        "the remote endpoint uses wire protocol version {remote}, but this process uses version {local}; \
-         upgrade the older one"
+        "the remote endpoint has level {remote}, but this process has level {local}; upgrade the older one"
     )]
     IncompatibleVersion { local: u16, remote: u16 },
     /// The remote endpoint closed the connection and gave this reason.
@@ -56,7 +55,7 @@ impl NetError {
 /// The reason for closing a connection, which is sent to the remote endpoint.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Rejection {
-    #[error("protocol version {received} is not supported; expected version {expected}")]
+    #[error("level {received} does not work with level {expected}")]
     UnsupportedVersion { expected: u16, received: u16 },
     #[error("the two endpoints belong to different pools")]
     WrongPool,

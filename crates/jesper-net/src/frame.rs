@@ -1,15 +1,14 @@
 //! The frame format: payload length (u32), kind (u8), request id (u32), payload. Integers are little-endian.
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use jesper_types::Level;
 
 use crate::{LabBytes, NetError, Rejection};
 
-/// Both endpoints of a connection must have the same version. So that they can refuse each other, no version may
-/// change the frame header, the first field of a hello, or the encoding of [`Rejection::UnsupportedVersion`].
-pub const PROTOCOL_VERSION: u16 = 5;
 /// The largest payload of a message, request or response.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The largest payload accepted before the remote endpoint is authorized.
@@ -43,24 +42,39 @@ pub(crate) enum Kind {
 }
 
 /// The first frame in each direction. The acceptor sends its own only after authorizing the dialer.
+///
+/// A later level can append fields. So that any two releases can refuse each other, none may change the frame header,
+/// the first field, or the encoding of [`Rejection::UnsupportedVersion`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
-    pub version: u16,
+    /// The sender's highest level.
+    pub level: Level,
     pub pool_id: [u8; 32],
     pub lane: Lane,
     /// A random id of the sender's process if it receives messages. A change reveals a restart.
     pub instance_id: Option<u64>,
     pub lab: LabBytes,
+    pub min_level: Level,
 }
 
 impl Hello {
-    pub fn decode(payload: &[u8], pool_id: &[u8; 32]) -> Result<Self, Rejection> {
-        // Another version may lay out the remaining fields differently.
-        let received = decode_payload::<u16>(payload.get(..2).unwrap_or_default())?;
-        if received != PROTOCOL_VERSION {
-            return Err(Rejection::UnsupportedVersion { expected: PROTOCOL_VERSION, received });
+    /// Fails unless the sender supports one of `levels`.
+    pub fn decode(
+        mut payload: &[u8],
+        pool_id: &[u8; 32],
+        levels: &RangeInclusive<Level>,
+    ) -> Result<Self, Rejection> {
+        // An unsupported level may lay out the remaining fields differently.
+        let received = decode_payload::<Level>(payload.get(..2).unwrap_or_default())?;
+        let unsupported = Rejection::UnsupportedVersion { expected: *levels.end(), received };
+        if received < *levels.start() {
+            return Err(unsupported);
         }
-        let hello = decode_payload::<Self>(payload)?;
+        let hello =
+            Self::deserialize(&mut payload).map_err(|error| Rejection::Malformed(error.to_string()))?;
+        if hello.min_level > *levels.end() {
+            return Err(unsupported);
+        }
         if hello.pool_id != *pool_id {
             return Err(Rejection::WrongPool);
         }
@@ -234,12 +248,23 @@ mod tests {
         let kinds = [Kind::Hello, Reject, IdleClose, Message, Request, Response, Dropped, Resend];
         let lanes = [Lane::Control, Lane::Bulk, Lane::Service];
         assert_eq!(borsh::to_vec(&(kinds, lanes)).unwrap(), [0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2]);
-        let hello =
-            Hello { version: 2, pool_id: [3; 32], lane: Lane::Bulk, instance_id: Some(4), lab: [5; 16] };
+        let hello = Hello {
+            level: 2,
+            pool_id: [3; 32],
+            lane: Lane::Bulk,
+            instance_id: Some(4),
+            lab: [5; 16],
+            min_level: 1,
+        };
         let mut frame = Vec::new();
         append_frame(&mut frame, Kind::Hello, 7, measure_payload(&hello).unwrap(), &hello);
-        let expected: [&[u8]; 4] =
-            [&[60, 0, 0, 0, 0, 7, 0, 0, 0, 2, 0], &[3; 32], &[1, 1, 4, 0, 0, 0, 0, 0, 0, 0], &[5; 16]];
+        let expected: [&[u8]; 5] = [
+            &[62, 0, 0, 0, 0, 7, 0, 0, 0, 2, 0],
+            &[3; 32],
+            &[1, 1, 4, 0, 0, 0, 0, 0, 0, 0],
+            &[5; 16],
+            &[1, 0],
+        ];
         assert_eq!(frame, expected.concat());
     }
 

@@ -1,5 +1,6 @@
 //! The callbacks through which a node receives traffic. They run on the connection's task and must not block.
 
+use jesper_types::Level;
 use tokio::runtime::Handle;
 
 use crate::{Lane, NetError, PeerId, Rejection, Responder};
@@ -15,7 +16,10 @@ pub trait Handler: Send + Sync + 'static {
 
 /// Receives the frames of one authorized connection, in order. An error closes the connection.
 pub trait Session: Send + 'static {
-    /// Called first on an accepted connection. The connection moves to the returned runtime, although the frames
+    /// Called first, with the remote endpoint's highest level.
+    fn set_remote_level(&mut self, _level: Level) {}
+
+    /// Called next on an accepted connection. The connection moves to the returned runtime, although the frames
     /// that arrived with its hello are still handled on the accepting one.
     fn bind_lane(&mut self, _lane: Lane) -> Option<Handle> {
         None

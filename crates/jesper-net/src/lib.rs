@@ -24,6 +24,7 @@ mod link;
 mod queue_limits;
 mod records;
 mod resolver;
+mod routing;
 mod sequencer;
 mod statistics;
 mod stream;
@@ -33,10 +34,11 @@ mod transfer_clock;
 pub use dial_limit::get_max_open_files;
 pub use endpoint::{Endpoint, Target, bind_listener};
 pub use error::{NetError, Rejection};
-pub use frame::{EncodedMessage, HEADER_BYTES, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION, measure_payload};
+pub use frame::{EncodedMessage, HEADER_BYTES, Lane, MAX_FRAME_BYTES, measure_payload};
 pub use handler::{Handler, Session};
 pub use link::{PendingResponse, Responder, SEGMENT_BYTES};
 pub use queue_limits::QueueLimits;
+pub use routing::{Routing, RoutingError};
 pub use statistics::Statistics;
 pub use tls::Identity;
 pub use transfer_clock::{
@@ -48,6 +50,8 @@ pub use transfer_clock::{
 pub type KeyBytes = [u8; 32];
 /// The id of a lab.
 pub type LabBytes = [u8; 16];
+/// A [`PeerId`] with this lab matches a node of any lab.
+pub const ANY_LAB: LabBytes = [0; 16];
 
 /// Identifies a remote endpoint. A key alone does not, because a lab can list another lab's key as its own node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

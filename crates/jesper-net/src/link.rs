@@ -5,13 +5,14 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use jesper_types::Level;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -105,6 +106,8 @@ impl Drop for Responder {
 
 pub(crate) struct Link {
     pub progress: [ConnectionProgress; 2],
+    /// The remote endpoint's highest level, once its hello has arrived.
+    pub remote_level: OnceLock<Level>,
     state: Mutex<State>,
     counters: Arc<Counters>,
 }
@@ -126,7 +129,12 @@ struct State {
 
 impl Link {
     pub fn new(counters: Arc<Counters>) -> Arc<Self> {
-        Arc::new(Self { progress: Default::default(), state: Mutex::default(), counters })
+        Arc::new(Self {
+            progress: Default::default(),
+            remote_level: OnceLock::new(),
+            state: Mutex::default(),
+            counters,
+        })
     }
 
     pub fn send_frame(

@@ -5,9 +5,11 @@
 
 use std::io;
 use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jesper_types::{Level, get_supported_levels};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{
@@ -36,11 +38,12 @@ const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// Holds a whole flight of the handshake.
 const HANDSHAKE_BUFFER_BYTES: usize = 1024;
 
-/// What an endpoint presents to others: its key, its pool and its lab.
+/// What an endpoint presents to others: its key, its pool, its lab and its levels.
 #[derive(Clone)]
 pub struct Identity {
     pub(crate) pool_id: [u8; 32],
     pub(crate) lab: LabBytes,
+    pub(crate) levels: RangeInclusive<Level>,
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
 }
@@ -61,7 +64,13 @@ impl Identity {
     /// `secret_seed` is an Ed25519 private key. `lab` is passed to the remote endpoint's authorizer.
     pub fn new(secret_seed: &[u8; 32], pool_id: [u8; 32], lab: LabBytes) -> Self {
         let (client, server) = build_configs(secret_seed).expect("every 32-byte seed is a valid Ed25519 key");
-        Self { pool_id, lab, client_config: Arc::new(client), server_config: Arc::new(server) }
+        let levels = get_supported_levels();
+        Self { pool_id, lab, levels, client_config: Arc::new(client), server_config: Arc::new(server) }
+    }
+
+    /// Presents `levels` instead of those of this process.
+    pub fn with_levels(self, levels: RangeInclusive<Level>) -> Self {
+        Self { levels, ..self }
     }
 
     /// Returns the dialer's TLS settings, with which any rustls client can connect to a node.

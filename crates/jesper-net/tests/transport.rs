@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use jesper_net::*;
+use jesper_types::RELEASE_LEVEL;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -164,10 +165,10 @@ async fn connect_with_rustls(address: &str) -> TlsStream<TcpStream> {
     TlsConnector::from(create_identity(9).get_client_config()).connect(name, socket).await.unwrap()
 }
 
-/// Sends a hello of `version` and then `suffix`.
+/// Sends a hello of only the level `version`, and then `suffix`.
 async fn send_raw_hello(node: &TestNode, version: u16, suffix: &[u8]) -> TlsStream<TcpStream> {
     let mut stream = connect_with_rustls(&node.address).await;
-    let hello = borsh::to_vec(&(version, POOL_ID, Lane::Control, None::<u64>, LAB)).unwrap();
+    let hello = borsh::to_vec(&(version, POOL_ID, Lane::Control, None::<u64>, LAB, version)).unwrap();
     let header = borsh::to_vec(&(hello.len() as u32, 0u8, 0u32)).unwrap();
     stream.write_all(&[&header, &hello, suffix].concat()).await.unwrap();
     stream
@@ -240,13 +241,39 @@ async fn each_invalid_connection_gets_its_own_error() {
     assert!(matches!(send(create_identity(2), [3; 32]).await, NetError::WrongKey { .. }));
     assert_eq!(
         get_rejection(&node, 999, &[]).await,
-        Rejection::UnsupportedVersion { expected: PROTOCOL_VERSION, received: 999 }
+        Rejection::UnsupportedVersion { expected: RELEASE_LEVEL, received: 999 }
     );
     assert_eq!(
-        get_rejection(&node, PROTOCOL_VERSION, &u32::MAX.to_le_bytes()).await,
+        get_rejection(&node, RELEASE_LEVEL, &u32::MAX.to_le_bytes()).await,
         Rejection::FrameTooLarge { size: u32::MAX.into(), limit: MAX_FRAME_BYTES as u64 }
     );
     assert!(node.events.is_empty(), "a frame of a rejected connection was delivered");
+}
+
+#[tokio::test]
+async fn endpoints_connect_if_they_have_a_common_level() {
+    let mut node = TestNode::start(1).await;
+    let (next, later) = (RELEASE_LEVEL + 1, RELEASE_LEVEL + 2);
+    let client = Endpoint::new_client(create_identity(2).with_levels(RELEASE_LEVEL..=next));
+    let (peer, address) = (node.get_target().peer, node.address.clone());
+    assert_eq!(client.get_remote_level(peer, Lane::Control), None);
+    wait_for_datagrams(&client, &mut node, &address).await;
+    assert_eq!(client.get_remote_level(peer, Lane::Control), Some(RELEASE_LEVEL));
+
+    let client = Endpoint::new_client(create_identity(2).with_levels(next..=later));
+    let result = client.send_request(node.get_target(), Lane::Control, &0u8).await;
+    assert_eq!(result, Err(NetError::IncompatibleVersion { local: later, remote: RELEASE_LEVEL }));
+    assert!(node.events.is_empty(), "a frame of a rejected connection was delivered");
+}
+
+#[tokio::test]
+async fn a_hello_can_have_the_fields_of_a_later_level() {
+    let mut node = TestNode::start(1).await;
+    let mut stream = connect_with_rustls(&node.address).await;
+    let hello = (RELEASE_LEVEL + 1, POOL_ID, Lane::Control, None::<u64>, LAB, RELEASE_LEVEL, "new field");
+    let frames = (borsh::object_length(&hello).unwrap() as u32, 0u8, 0u32, hello, (1u32, 3u8, 0u32, 7u8));
+    stream.write_all(&borsh::to_vec(&frames).unwrap()).await.unwrap();
+    assert_eq!(node.receive_message().await, [7]);
 }
 
 #[tokio::test]
@@ -363,21 +390,21 @@ async fn version_1_is_rejected_in_its_own_encoding_and_its_rejection_names_both_
     struct Version1Handler;
     impl Handler for Version1Handler {
         fn authorize(&self, _: &PeerId) -> Result<Box<dyn Session>, Rejection> {
-            Err(borsh::from_slice(&[0, 1, 0, PROTOCOL_VERSION as u8, 0]).unwrap())
+            Err(borsh::from_slice(&[0, 1, 0, RELEASE_LEVEL as u8, 0]).unwrap())
         }
 
         fn handle_link_down(&self, _: &PeerId, _: &NetError) {}
     }
     let node = TestNode::start(1).await;
     let rejection = get_rejection(&node, 1, &[]).await;
-    assert_eq!(borsh::to_vec(&rejection).unwrap(), [0, PROTOCOL_VERSION as u8, 0, 1, 0]);
+    assert_eq!(borsh::to_vec(&rejection).unwrap(), [0, RELEASE_LEVEL as u8, 0, 1, 0]);
 
     let old_node = Endpoint::new_node(create_identity(1), Arc::new(Version1Handler));
     let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
     let target = Target { address: &*listener.local_addr().unwrap().to_string(), ..node.get_target() };
     tokio::spawn(old_node.accept_connections(listener));
     let result = Endpoint::new_client(create_identity(2)).send_request(target, Lane::Control, &0u8).await;
-    let expected = format!("uses wire protocol version 1, but this process uses version {PROTOCOL_VERSION}");
+    let expected = format!("has level 1, but this process has level {RELEASE_LEVEL}");
     assert!(result.unwrap_err().to_string().contains(&expected));
 }
 
@@ -386,7 +413,7 @@ async fn incomplete_frames_past_the_limit_of_a_lab_close_its_connections() {
     let node = TestNode::start(1).await;
     let (mut connections, header) = (tokio::task::JoinSet::new(), (MAX_FRAME_BYTES as u32, 3u8, 0u32, 0u8));
     for _ in 0..20 {
-        let mut stream = send_raw_hello(&node, PROTOCOL_VERSION, &borsh::to_vec(&header).unwrap()).await;
+        let mut stream = send_raw_hello(&node, RELEASE_LEVEL, &borsh::to_vec(&header).unwrap()).await;
         connections.spawn(async move { drop(stream.read_to_end(&mut Vec::new()).await) });
     }
     while connections.len() > 15 {

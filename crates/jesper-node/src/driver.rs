@@ -9,9 +9,8 @@ use std::{io, thread};
 use jesper_event_loop::{Input, Interceptor, Node, Output, Transmit, Wait};
 use jesper_net::{Endpoint, PeerId, Responder, Target};
 use jesper_protocol::Core;
-use jesper_types::Timestamp;
+use jesper_types::{MIN_LEVEL, Timestamp};
 
-use crate::NodeError;
 use crate::clock::{read_clocks, read_monotonic_time};
 use crate::disk_threads::DiskThreads;
 use crate::inbox::Inbox;
@@ -19,6 +18,7 @@ use crate::meters::SystemMeters;
 use crate::metrics::Metrics;
 use crate::services::Services;
 use crate::sessions::Authenticator;
+use crate::{NodeError, check_active_level};
 
 pub struct Driver<I> {
     node: Node<Responder, I>,
@@ -39,7 +39,8 @@ impl<I: Interceptor> Driver<I> {
         services: Services,
         interceptor: I,
     ) -> io::Result<Self> {
-        let (metrics, core_count) = (Metrics::new(), thread::available_parallelism().map_or(1, usize::from));
+        let metrics = Metrics::new(authenticator.unknown_messages.clone());
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
             node: Node::new(core, interceptor, core_count, read_monotonic_time()),
             disk_threads: DiskThreads::spawn(&inbox, metrics.clone())?,
@@ -51,7 +52,7 @@ impl<I: Interceptor> Driver<I> {
         })
     }
 
-    /// Returns after a shutdown, or with the disk error that stops the node.
+    /// Returns after a shutdown, or with the error that stops the node.
     pub async fn run(mut self) -> Result<(), NodeError> {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let mut inputs = Vec::new();
@@ -85,7 +86,7 @@ impl<I: Interceptor> Driver<I> {
         if let Err(error) = self.node.core.ledger_mut().close_log() {
             tracing::warn!(%error, "cannot truncate the last segment");
         }
-        Ok(())
+        check_active_level(self.node.core.membership())
     }
 
     /// `inputs` is an empty buffer.
@@ -124,6 +125,9 @@ impl<I: Interceptor> Driver<I> {
                 Output::MembershipChanged => {
                     self.authenticator.set_membership(self.node.core.membership().clone());
                     self.services.set_membership(self.node.core.membership().clone());
+                    if check_active_level(self.node.core.membership()).is_err() {
+                        self.inbox.push_input(Input::Shutdown);
+                    }
                 }
                 Output::PossibleLoss => self.services.handle_possible_loss(),
             }
@@ -136,6 +140,12 @@ impl<I: Interceptor> Driver<I> {
             formatter.write_str(self.node.core.membership().get_node_address(&to).unwrap_or_default())
         });
         let target = Target { peer: PeerId { lab: to.lab.0, key: to.key.0 }, address };
+        let level = message.get_level();
+        if level > MIN_LEVEL
+            && self.endpoint.get_remote_level(target.peer, lane).is_some_and(|remote| remote < level)
+        {
+            return;
+        }
         let result = match shared_frame {
             Some(frame) => self.endpoint.send_encoded_message(target, lane, frame),
             None => self.endpoint.send_message(target, lane, &message),

@@ -10,6 +10,7 @@ mod disk_threads;
 mod driver;
 pub mod http;
 mod inbox;
+mod log_limit;
 mod meters;
 mod metrics;
 mod services;
@@ -25,12 +26,13 @@ use std::sync::Arc;
 use jesper_admin::NodeConfig;
 use jesper_event_loop::Input;
 pub use jesper_event_loop::Interceptor;
-use jesper_net::{Endpoint, Identity, bind_listener};
+use jesper_net::{Endpoint, Identity, Routing, RoutingError, bind_listener};
 use jesper_store::StoreError;
-use jesper_types::ConfigError;
+use jesper_types::{ConfigError, Level, Membership, get_own_level};
 
 use crate::driver::Driver;
 use crate::inbox::Inbox;
+pub use crate::log_limit::LogLimit;
 use crate::services::Services;
 use crate::sessions::Authenticator;
 use crate::store_opening::open_core;
@@ -46,6 +48,8 @@ pub enum NodeError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error("invalid node.toml: {0}")]
+    Routing(#[from] RoutingError),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
     #[error(
@@ -56,8 +60,18 @@ pub enum NodeError {
         "data_directory {0} belongs to another node; set data_directory in node.toml to this node's own directory"
     )]
     ForeignStore(PathBuf),
+    #[error(
+        "the pool has activated level {active_level}, but this program has level {own_level}; upgrade it"
+    )]
+    OutdatedLevel { active_level: Level, own_level: Level },
     #[error("cannot start the node's threads and services: {0}")]
     Start(#[from] io::Error),
+}
+
+/// A node that lacks the pool's level would drop its commits and seals, and still count as a replica.
+fn check_active_level(membership: &Membership) -> Result<(), NodeError> {
+    let (active_level, own_level) = (membership.get_active_level(), get_own_level());
+    if active_level > own_level { Err(NodeError::OutdatedLevel { active_level, own_level }) } else { Ok(()) }
 }
 
 /// A node that is ready to run.
@@ -89,23 +103,27 @@ impl Node {
         if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
+        let routing = Routing::new(None, &[], config.addresses.clone())?;
         let (core, opened_directory) = open_core(&config, &directory)?;
+        check_active_level(core.membership())?;
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .event_interval(TASKS_PER_IO_POLL)
             .build()?;
         let (node, pool_id) = (config.get_node_id(), core.membership().pool_id());
         let create_identity = || Identity::new(config.secret_key.seed(), pool_id.0, config.lab.0);
+        let create_client = || Endpoint::new_client(create_identity()).with_routing(routing.clone());
         if let Some(address) = core.membership().get_node_address(&node)
-            && runtime.block_on(clone_check::is_node_running(create_identity(), node, address))
+            && runtime.block_on(clone_check::is_node_running(create_client(), node, address))
         {
             return Err(NodeError::Cloned(address.into()));
         }
         let inbox = Arc::new(Inbox::default());
         let (services, _services_runtime) =
-            Services::start(&config, directory, &opened_directory, &core, inbox.clone())?;
+            Services::start(&config, directory, &opened_directory, &core, inbox.clone(), create_client())?;
         let authenticator = Authenticator::new(core.membership().clone(), inbox.clone(), services.clone());
-        let endpoint = Endpoint::new_node(create_identity(), Arc::new(authenticator.clone()));
+        let endpoint =
+            Endpoint::new_node(create_identity(), Arc::new(authenticator.clone())).with_routing(routing);
 
         runtime.block_on(async {
             let bind = |address| bind_listener(address).map_err(|cause| NodeError::Listen { address, cause });

@@ -31,11 +31,12 @@ pub struct Metrics {
     save_seconds: Histogram,
     read_seconds: Histogram,
     refused_requests: Family<[(&'static str, &'static str); 1], Counter>,
+    unknown_messages: Counter,
     busy_seconds: Counter<f64, AtomicU64>,
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(unknown_messages: Counter) -> Self {
         let create_histogram = || Histogram::new(exponential_buckets(0.25 / 1024.0, 2.0, 16));
         Self {
             disk_write_seconds: create_histogram(),
@@ -43,6 +44,7 @@ impl Metrics {
             save_seconds: create_histogram(),
             read_seconds: create_histogram(),
             refused_requests: Family::default(),
+            unknown_messages,
             busy_seconds: Counter::default(),
         }
     }
@@ -74,8 +76,8 @@ impl Metrics {
         let own = self.clone();
         registry.register(
             "build",
-            "The software's version",
-            Info::new([("version", status.version.clone())]),
+            "The software's version and level",
+            Info::new([("version", status.version.clone()), ("level", status.level.to_string())]),
         );
         registry.register(
             "save_seconds",
@@ -115,6 +117,7 @@ impl Metrics {
             ConstCounter::new(counters.iterations),
         );
         registry.register("refused_requests", "Requests refused or redirected", own.refused_requests);
+        registry.register("unknown_messages", "Messages and requests of a later level", own.unknown_messages);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
         for (name, help, value) in
             list_counters(status, &endpoints).into_iter().chain(list_store_counters(store))
@@ -160,6 +163,7 @@ fn get_refusal_kind(refusal: &Refusal) -> &'static str {
         Refusal::QuotaExceeded(_) => "quota_exceeded",
         Refusal::PermissionDenied(_) => "permission_denied",
         Refusal::Invalid(_) => "invalid",
+        Refusal::UnknownRequest { .. } => "unknown_request",
     }
 }
 

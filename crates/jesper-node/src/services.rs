@@ -13,7 +13,7 @@ use jesper_client::{
 };
 use jesper_event_loop::Input;
 use jesper_jobs::{JobService, SERVICE_NAME, ServiceContext};
-use jesper_net::Responder;
+use jesper_net::{Endpoint, Responder};
 use jesper_protocol::Core;
 use jesper_types::wire::{Refusal, Request, Response};
 use jesper_types::{DataKeys, LabId, Membership, Principal};
@@ -59,13 +59,14 @@ impl Services {
         opened_directory: &Path,
         core: &Core,
         inbox: Arc<Inbox>,
+        endpoint: Endpoint,
     ) -> io::Result<(Self, [ServicesRuntime; 2])> {
         let runtime = ServicesRuntime::start(JOBS_NICE_INCREMENT)?;
         let scan_runtime = ServicesRuntime::start(SCANS_NICE_INCREMENT)?;
         let handle = runtime.handle.clone();
         let _context = handle.enter();
         let membership = Membership::clone(core.membership());
-        let environment = NetEnvironment::new(&membership, config.lab, &config.secret_key);
+        let environment = NetEnvironment::from_endpoint(endpoint, config.secret_key.public_key());
         let records =
             RecordClient::from_environment(environment, membership, config.lab, core.verifier().clone())
                 .with_spill_directory(opened_directory);

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use jesper_event_loop::Input;
 use jesper_net::{Handler, Lane, NetError, PeerId, Rejection, Responder, Session};
-use jesper_types::{LabId, Membership, NodeId, Principal, PublicKey, decode};
+use jesper_types::wire::{Refusal, Response};
+use jesper_types::{LabId, Level, Membership, NodeId, Principal, PublicKey, decode, get_own_level};
+use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -18,11 +20,18 @@ pub struct Authenticator {
     membership: watch::Sender<Arc<Membership>>,
     inbox: Arc<Inbox>,
     services: Arc<Services>,
+    /// The messages and requests of later levels that did not decode.
+    pub unknown_messages: Counter,
 }
 
 impl Authenticator {
     pub fn new(membership: Arc<Membership>, inbox: Arc<Inbox>, services: Services) -> Self {
-        Self { membership: watch::Sender::new(membership), inbox, services: Arc::new(services) }
+        Self {
+            membership: watch::Sender::new(membership),
+            inbox,
+            services: Arc::new(services),
+            unknown_messages: Counter::default(),
+        }
     }
 
     /// A connection whose key `membership` revokes is closed at its next frame.
@@ -40,7 +49,16 @@ impl Handler for Authenticator {
         }
         let principal = authenticate_key(&membership.borrow(), node.lab, node.key)?;
         let (inbox, services) = (self.inbox.clone(), self.services.clone());
-        Ok(Box::new(MemberSession { principal, membership, inbox, services, is_service_lane: false }))
+        let unknown_messages = self.unknown_messages.clone();
+        Ok(Box::new(MemberSession {
+            principal,
+            membership,
+            inbox,
+            services,
+            unknown_messages,
+            has_later_level: false,
+            is_service_lane: false,
+        }))
     }
 
     fn handle_link_down(&self, peer: &PeerId, error: &NetError) {
@@ -55,12 +73,16 @@ struct MemberSession {
     membership: watch::Receiver<Arc<Membership>>,
     inbox: Arc<Inbox>,
     services: Arc<Services>,
+    unknown_messages: Counter,
+    /// From any other sender, a payload that does not decode is malformed.
+    has_later_level: bool,
     /// Such a connection runs on another thread, so nothing would bound what it adds to `inbox`.
     is_service_lane: bool,
 }
 
 impl MemberSession {
-    fn decode_authenticated<T: BorshDeserialize>(&mut self, payload: &[u8]) -> Result<T, Rejection> {
+    /// Returns `None` for an unknown message of a later level.
+    fn decode_authenticated<T: BorshDeserialize>(&mut self, payload: &[u8]) -> Result<Option<T>, Rejection> {
         if self.membership.has_changed().unwrap_or(false) {
             self.principal = authenticate_key(
                 &self.membership.borrow_and_update(),
@@ -68,11 +90,22 @@ impl MemberSession {
                 self.principal.key(),
             )?;
         }
-        decode(payload).map_err(|error| Rejection::Malformed(error.to_string()))
+        match decode(payload) {
+            Ok(value) => Ok(Some(value)),
+            Err(_) if self.has_later_level => {
+                self.unknown_messages.inc();
+                Ok(None)
+            }
+            Err(error) => Err(Rejection::Malformed(error.to_string())),
+        }
     }
 }
 
 impl Session for MemberSession {
+    fn set_remote_level(&mut self, level: Level) {
+        self.has_later_level = level > get_own_level();
+    }
+
     fn bind_lane(&mut self, lane: Lane) -> Option<Handle> {
         self.is_service_lane = lane == Lane::Service;
         self.is_service_lane.then(|| self.services.runtime.clone())
@@ -82,7 +115,7 @@ impl Session for MemberSession {
         if self.is_service_lane {
             return Err(Rejection::Malformed("a peer message arrived on the service lane".into()));
         }
-        let message = self.decode_authenticated(payload)?;
+        let Some(message) = self.decode_authenticated(payload)? else { return Ok(()) };
         let node = self
             .principal
             .node()
@@ -92,7 +125,10 @@ impl Session for MemberSession {
     }
 
     fn handle_request(&mut self, payload: &[u8], responder: Responder) -> Result<(), Rejection> {
-        let request = self.decode_authenticated(payload)?;
+        let Some(request) = self.decode_authenticated(payload)? else {
+            responder.send_response(&Response::Refused(Refusal::UnknownRequest { level: get_own_level() }));
+            return Ok(());
+        };
         let (principal, byte_count) = (self.principal, payload.len());
         if self.is_service_lane {
             self.services.handle_call(principal, request, responder);

@@ -30,6 +30,8 @@ pub(crate) struct Liveness {
     pub full_replicas: BTreeSet<(ShardId, NodeId)>,
     /// Rises whenever a node of this lab goes down or comes back.
     pub generation: u64,
+    /// The peers that have gone down or come back since the last tick, in order. The tick logs them.
+    pub changes: Vec<(NodeId, PeerChange)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,6 +39,14 @@ pub(crate) enum Urgency {
     /// Some work waits for the result.
     Awaited,
     Background,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum PeerChange {
+    LinkFailed,
+    TimedOut,
+    Stopping,
+    Returned,
 }
 
 #[derive(Default)]
@@ -61,6 +71,7 @@ impl Liveness {
             report_requests,
             full_replicas: BTreeSet::new(),
             generation: 0,
+            changes: Vec::new(),
         }
     }
 
@@ -70,13 +81,19 @@ impl Liveness {
                 return;
             }
             self.generation += u64::from(probe.down_since.is_some() && node.lab == self.own_lab);
+            self.changes.extend(probe.down_since.map(|_| (node, PeerChange::Returned)));
             self.probes.remove(&node);
         }
         self.last_contacts.insert(node, now);
     }
 
     pub fn record_failure(&mut self, node: NodeId, now: Timestamp) {
+        self.mark_down(node, now, PeerChange::LinkFailed);
+    }
+
+    fn mark_down(&mut self, node: NodeId, now: Timestamp, cause: PeerChange) {
         let probe = self.probes.entry(node).or_default();
+        self.changes.extend(probe.down_since.is_none().then_some((node, cause)));
         self.generation += u64::from(probe.down_since.is_none() && node.lab == self.own_lab);
         probe.down_since.get_or_insert(now);
         probe.has_failed = true;
@@ -84,7 +101,7 @@ impl Liveness {
     }
 
     pub fn record_shutdown(&mut self, node: NodeId, now: Timestamp) {
-        self.record_failure(node, now);
+        self.mark_down(node, now, PeerChange::Stopping);
         self.probes.entry(node).or_default().left_at = Some(now);
     }
 
@@ -161,6 +178,7 @@ impl Liveness {
                 if probe.is_background { BACKGROUND_PROBE_TIMEOUT_TICKS } else { PROBE_TIMEOUT_TICKS };
             if probe.tick_count >= timeout && probe.down_since.is_none() {
                 probe.down_since = Some(now);
+                self.changes.push((*node, PeerChange::TimedOut));
                 self.generation += u64::from(node.lab == self.own_lab);
             }
             if is_ping_due(probe.tick_count) {

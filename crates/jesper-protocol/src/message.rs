@@ -53,6 +53,7 @@ pub enum PeerMessage {
         Vec<(ShardId, u64)>,
     ),
     Distribution(DistributionMessage),
+    NextLevel(test_hooks::NextLevelValue),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -404,6 +405,14 @@ impl Signable for LogPosition {
 }
 
 impl PeerMessage {
+    /// Returns the lowest level that can decode the message, or [`MIN_LEVEL`] if every supported one can.
+    pub fn get_level(&self) -> Level {
+        match self {
+            Self::NextLevel(_) => test_hooks::NextLevelValue::LEVEL,
+            _ => MIN_LEVEL,
+        }
+    }
+
     /// Returns whether the message can be processed before its sender's earlier commits.
     pub fn may_overtake_commits(&self) -> bool {
         matches!(

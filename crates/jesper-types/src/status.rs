@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Counter, Hash, KeyRange, LabId, Member, NodeId, ShardId, Timestamp};
+use crate::{Counter, Hash, KeyRange, LabId, Level, Member, NodeId, ShardId, Timestamp};
 
 const LATENCY_BUCKET_COUNT: usize = 15;
 
@@ -31,6 +31,8 @@ pub struct NodeStatus {
     pub counters: Counters,
     /// The version of the node's software.
     pub version: String,
+    /// The highest level that the software supports.
+    pub level: Level,
     /// The other members of this node's shards.
     pub peers: Vec<NodeId>,
     /// The replicas whose recent receipts were late, and this node if its process stalls.

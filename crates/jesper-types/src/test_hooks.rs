@@ -1,10 +1,13 @@
 //! Hooks with which process-level tests control a command. They have no effect in a release build.
 
+use std::io;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::fault_injection::HAS_SWITCHES;
-use crate::{Hash, hash_object};
+use crate::{Hash, Level, RELEASE_LEVEL, hash_object};
 
 /// Stops this process with SIGSTOP if the variable `JESPER_TEST_PAUSE_POINT` is `name`.
 #[inline]
@@ -25,4 +28,30 @@ pub(crate) fn derive_key_seed() -> Option<Hash> {
     }
     let seed = std::env::var("JESPER_TEST_KEY_SEED").ok()?;
     Some(hash_object("jesper.test-key", &(seed, KEY_COUNT.fetch_add(1, Ordering::Relaxed))))
+}
+
+/// Returns whether the variable `JESPER_TEST_NEXT_LEVEL` is set, which makes this process act as the next release.
+#[inline]
+pub(crate) fn is_next_level_enabled() -> bool {
+    static IS_SET: LazyLock<bool> = LazyLock::new(|| std::env::var_os("JESPER_TEST_NEXT_LEVEL").is_some());
+    HAS_SWITCHES && *IS_SET
+}
+
+/// The payload of the message and of the log entry that the test level adds. Any other process fails to decode it,
+/// as it would a later release's variant, and cannot create it.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct NextLevelValue(());
+
+impl NextLevelValue {
+    pub const LEVEL: Level = RELEASE_LEVEL + 1;
+
+    pub fn new() -> Option<Self> {
+        is_next_level_enabled().then_some(Self(()))
+    }
+}
+
+impl BorshDeserialize for NextLevelValue {
+    fn deserialize_reader<R: io::Read>(_: &mut R) -> io::Result<Self> {
+        Self::new().ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "unknown variant"))
+    }
 }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 pub use self::membership_lock::*;
 use crate::{
     BarrierNonce, BarrierProof, CertifiedHead, Commit, Counter, Evidence, Hash, Head, HistoryRange, Key,
-    KeyRange, LinkId, MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query, RecordCounter,
-    RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
+    KeyRange, Level, LinkId, MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query,
+    RecordCounter, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
     saved_encoding::{deserialize_saved, serialize_saved},
     status::NodeStatus,
 };
@@ -310,6 +310,8 @@ pub enum Refusal {
     PermissionDenied(String),
     #[error("invalid request: {0}")]
     Invalid(String),
+    #[error("the node has level {level}, which lacks this request; upgrade the node")]
+    UnknownRequest { level: Level },
 }
 
 impl Condition {

@@ -149,7 +149,7 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// Repeats the request while truncated responses extend `known`. Also returns the last responses and answers.
-    async fn fetch_updates(
+    pub(super) async fn fetch_updates(
         &self,
         mut known: Arc<Membership>,
         apply_updates: impl Fn(&Membership, &[MembershipUpdate]) -> Arc<Membership>,
@@ -250,7 +250,7 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
-    fn extend_membership(&self, updates: &[MembershipUpdate]) -> Arc<Membership> {
+    pub(super) fn extend_membership(&self, updates: &[MembershipUpdate]) -> Arc<Membership> {
         self.apply_membership_updates(updates);
         self.get_membership()
     }

@@ -6,6 +6,7 @@
 
 mod ages;
 mod base_latency;
+mod bootstrap;
 mod changes;
 mod circuit_breaker;
 mod control;
@@ -53,8 +54,9 @@ pub(crate) use ages::AgeVerifier;
 pub use changes::ChangeCursor;
 pub use control::Location;
 pub use environment::{Environment, LinkError};
+pub use jesper_net::Routing;
 pub use manual::{ManualEnvironment, PendingOperation};
-pub use network::{NetEnvironment, select_request_lane};
+pub use network::{NetEnvironment, create_routing, select_request_lane};
 pub use page::ProvedPage;
 pub use publisher::*;
 pub use read::{Consistency, ReadOptions};

@@ -10,7 +10,7 @@ use std::{
 use futures::{FutureExt, future::Either};
 use jesper_net::{
     Direction, Endpoint, ExpectedTransfer, Identity, Lane, NetError, PeerId, PendingResponse, Rejection,
-    Target, TransferClock, TransferTimer,
+    Routing, Target, TransferClock, TransferTimer,
 };
 use jesper_types::{
     CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, PublicKey, SecretKey, Timestamp,
@@ -23,7 +23,7 @@ use super::{
     Environment, LinkError, ManualEnvironment, RecordClient,
     manual::{ManualReply, ManualTimer},
 };
-use crate::Result;
+use crate::{Error, Result};
 
 /// Larger requests use the bulk connection, so that they do not delay votes and small writes.
 const MAX_CONTROL_PAYLOAD_BYTES: usize = 128 << 10;
@@ -56,13 +56,37 @@ impl RecordClient {
     /// Creates a client that authenticates with `key`, a user, root or node key of `lab`.
     /// Connections open on first use.
     pub fn new(membership: Membership, lab: LabId, key: &SecretKey) -> Self {
-        let verifier = Arc::new(Verifier::new(membership.pool_id()));
-        Self::from_environment(NetEnvironment::new(&membership, lab, key), membership, lab, verifier)
+        Self::new_with_routing(membership, lab, key, Routing::default())
     }
 
-    /// Creates a client with the identity, timeout and state directory of `config`.
+    /// As [`Self::new`], with the result of [`create_routing`].
+    pub fn new_with_routing(membership: Membership, lab: LabId, key: &SecretKey, routing: Routing) -> Self {
+        let endpoint = create_endpoint(&membership, lab, key).with_routing(routing);
+        let verifier = Arc::new(Verifier::new(membership.pool_id()));
+        Self::from_environment(
+            NetEnvironment::from_endpoint(endpoint, key.public_key()),
+            membership,
+            lab,
+            verifier,
+        )
+    }
+
+    /// Returns a client with this one's key, routing and timeout that dials the addresses of `membership`. The two share no state.
+    pub fn with_other_membership(&self, membership: Membership) -> Self {
+        let (endpoint, key) = (self.environment().endpoint().create_client(), self.environment().public_key);
+        let environment = NetEnvironment::from_endpoint(endpoint, key);
+        let verifier = Arc::new(Verifier::new(membership.pool_id()));
+        Self::from_environment(environment, membership, self.lab(), verifier).with_timeout(self.timeout)
+    }
+
+    /// Creates a client with the identity, routing, timeout and state directory of `config`.
     pub fn from_config(config: &ClientConfig) -> Result<Self> {
-        let mut client = Self::new(config.load_membership()?, config.lab, &config.secret_key);
+        let mut client = Self::new_with_routing(
+            config.load_membership()?,
+            config.lab,
+            &config.secret_key,
+            create_routing(config)?,
+        );
         client.shared.config.get_or_init(|| config.clone());
         client.timeout = config.timeout.unwrap_or(client.timeout);
         match &config.state_directory {
@@ -88,8 +112,12 @@ impl RecordClient {
 
 impl NetEnvironment {
     pub fn new(membership: &Membership, lab: LabId, key: &SecretKey) -> Self {
-        let identity = Identity::new(key.seed(), membership.pool_id().0, lab.0);
-        Self { backend: Backend::Network(Endpoint::new_client(identity)), public_key: key.public_key() }
+        Self::from_endpoint(create_endpoint(membership, lab, key), key.public_key())
+    }
+
+    /// `endpoint` must be a client that presents `public_key`.
+    pub fn from_endpoint(endpoint: Endpoint, public_key: PublicKey) -> Self {
+        Self { backend: Backend::Network(endpoint), public_key }
     }
 
     pub fn public_key(&self) -> PublicKey {
@@ -191,7 +219,7 @@ impl Future for NetReply {
         };
         Poll::Ready(match ready!(pending.poll_unpin(context)) {
             Ok(bytes) => decode(&bytes).map_err(|error| LinkError {
-                cause: format!("malformed response: {error}"),
+                cause: format!("malformed response, or one of a later release, for which this client needs an upgrade: {error}"),
                 is_unsent: false,
             }),
             Err(NetError::Rejected(Rejection::NotMember(reason))) => {
@@ -200,6 +228,16 @@ impl Future for NetReply {
             Err(error) => Err(LinkError { cause: error.to_string(), is_unsent: error.is_unsent() }),
         })
     }
+}
+
+/// Returns the `proxy`, `no_proxy` and `addresses` of `config`.
+pub fn create_routing(config: &ClientConfig) -> Result<Routing> {
+    let result = Routing::new(config.proxy.as_deref(), &config.no_proxy, config.addresses.clone());
+    result.map_err(|error| Error::InvalidArgument(format!("invalid client config: {error}")))
+}
+
+fn create_endpoint(membership: &Membership, lab: LabId, key: &SecretKey) -> Endpoint {
+    Endpoint::new_client(Identity::new(key.seed(), membership.pool_id().0, lab.0))
 }
 
 fn find_target(membership: &Membership, node: NodeId) -> Option<Target<&str>> {

@@ -4,11 +4,11 @@ use jesper_client::RecordClient;
 use jesper_net::{Endpoint, Identity, Lane, NetError, PeerId, Rejection, Target};
 use jesper_protocol::PeerMessage;
 use jesper_types::wire::{Refusal, Request, Response};
-use jesper_types::{SecretKey, decode};
+use jesper_types::{RELEASE_LEVEL, SecretKey, decode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{TestPool, assert_error_contains, create_key};
+use crate::harness::{TestPool, assert_error_contains, create_key, wait_until};
 
 #[tokio::test]
 async fn rejects_non_members_other_pools_peer_messages_of_users_and_oversized_frames() {
@@ -44,6 +44,32 @@ async fn rejects_non_members_other_pools_peer_messages_of_users_and_oversized_fr
     assert!(matches!(decode(&frame[5..]), Ok(Rejection::FrameTooLarge { size: 0x4000_0000, .. })));
 
     assert_eq!(client.put(create_key("k"), "value").await.unwrap().header.version, 1);
+}
+
+#[tokio::test]
+async fn an_unknown_message_closes_the_connection_unless_its_sender_has_a_later_level() {
+    const UNKNOWN_TAG: u8 = 250;
+    let pool = TestPool::start(1).await;
+    let (node, member) = (pool.get_node(0), pool.load_node_config(1));
+    let membership = member.load_membership().unwrap();
+    let target = Target {
+        peer: PeerId { lab: node.id.lab.0, key: node.id.key.0 },
+        address: membership.get_node_address(&node.id).unwrap(),
+    };
+    let identity = Identity::new(member.secret_key.seed(), membership.pool_id().0, member.lab.0);
+
+    let endpoint = Endpoint::new_client(identity.clone().with_levels(RELEASE_LEVEL..=RELEASE_LEVEL + 1));
+    let exchange_until_datagram = async || {
+        endpoint.send_message(target, Lane::Control, &UNKNOWN_TAG).unwrap();
+        let response = endpoint.send_request(target, Lane::Control, &UNKNOWN_TAG).await.unwrap();
+        let refusal = decode(&response).unwrap();
+        assert!(matches!(refusal, Response::Refused(Refusal::UnknownRequest { level: RELEASE_LEVEL })));
+        endpoint.read_statistics().sent_datagrams > 10
+    };
+    wait_until(exchange_until_datagram).await;
+
+    let result = Endpoint::new_client(identity).send_request(target, Lane::Control, &UNKNOWN_TAG).await;
+    assert!(matches!(result, Err(NetError::Rejected(Rejection::Malformed(_)))), "{result:?}");
 }
 
 #[tokio::test]

@@ -86,6 +86,10 @@ impl AgeTracker {
         }
     }
 
+    pub fn get_uptime(&self) -> i64 {
+        self.now
+    }
+
     /// Returns whether the uptime has omitted nothing within the last `duration`.
     pub fn has_run_for(&self, duration: u64) -> bool {
         compute_age(self.now, self.resumed_at) >= duration

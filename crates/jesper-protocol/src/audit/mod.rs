@@ -464,6 +464,14 @@ impl Auditor {
 }
 
 fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, header: &RecordHeader) {
+    // Replicas erase a removed lab's data at different times.
+    if context
+        .membership
+        .get_lab(&local.descriptor().owner)
+        .is_some_and(|lab| lab.get_erasure_period().is_some())
+    {
+        return;
+    }
     let shard = local.shard.id;
     context.counters.failed_audits += 1;
     let suspicion = Suspicion { node, shard, reason: SuspicionReason::FailedAudit, since: context.now };

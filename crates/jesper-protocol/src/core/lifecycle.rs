@@ -9,7 +9,7 @@ use jesper_types::{
     *,
 };
 
-use super::{Core, invitations::Invitations};
+use super::{Core, invitations::Invitations, removed_labs::is_erased};
 use crate::{
     MILLISECOND, SECOND,
     gossip::GossipMessage,
@@ -156,6 +156,7 @@ impl Core {
 
     pub(super) fn review_shards(&mut self) {
         self.context.announce_second_seals();
+        self.erase_removed_labs();
         let context = &mut self.context;
         self.lifecycle.lineage_requests.retain(|_, requests| {
             requests.retain(|_, time| !context.has_elapsed(*time, LINEAGE_REQUEST_INTERVAL));
@@ -227,7 +228,8 @@ impl Core {
         let (me, mut preferred_writers) = (self.context.me.node, BTreeMap::new());
         for shard in shards {
             let descriptor = &shard.descriptor;
-            if self.context.shard_registry.is_sealed(&shard.id) {
+            if self.context.shard_registry.is_sealed(&shard.id) || is_erased(&self.context, &descriptor.owner)
+            {
                 continue;
             }
             let find_writer = || self.context.find_preferred_writer(descriptor);
@@ -247,6 +249,14 @@ impl Core {
     ) {
         let context = &mut self.context;
         let id = succession.parent();
+        tracing::info!(
+            owner = context.membership.get_lab_name(&parent.descriptor().owner),
+            shard = ?id,
+            successor_count = successors.len(),
+            replicas = ?succession.seal.successors[0].replicas.map(|replica| context.membership.get_node_name(&replica.node)),
+            is_forced = succession.is_forced(),
+            "a shard is sealed"
+        );
         let writer_term = parent.get_writer_term();
         if writer_term.is_some() {
             context.counters.certified_seals += 1;

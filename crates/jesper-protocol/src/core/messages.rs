@@ -61,6 +61,7 @@ impl Core {
                 self.damaged_store.handle_message(context, &self.gossip, from, message)
             }
             PeerMessage::Distribution(_) => unreachable!("handle_message does not queue these"),
+            PeerMessage::NextLevel(value) => super::next_level::handle_next_level_message(context, value),
             PeerMessage::Leaving => context.peers.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(request) => {
                 for answer in request.build_answers(&context.shard_registry) {
@@ -155,6 +156,9 @@ impl Core {
                 }
                 _ => false,
             };
+            if super::removed_labs::is_erased(&self.context, &descriptor.owner) {
+                return;
+            }
             if !is_invited && !descriptor.has_replica_node(&me) {
                 // Before a forced seal, the owner must learn that this node has neither a copy nor a seal.
                 if from.lab == descriptor.owner && matches!(message, ShardMessage::Probe(_)) {

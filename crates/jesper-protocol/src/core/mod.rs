@@ -9,7 +9,9 @@ mod large_values;
 mod lifecycle;
 mod membership_locks;
 mod messages;
+mod next_level;
 mod prefetch;
+mod removed_labs;
 mod requests;
 mod timers;
 
@@ -314,6 +316,7 @@ impl Core {
         ));
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
+            level: get_own_level(),
             peers: peers.into_iter().collect(),
             slow_nodes: context.peers.latencies.list_slow_nodes(),
             receipt_latencies: context.peers.latencies.list_lab_histograms(&context.membership),

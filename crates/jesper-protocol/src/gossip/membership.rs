@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use jesper_store::Ledger;
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{
     Evidence, Hash, Incarnation, LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest, MembershipError,
-    MembershipUpdate, NodeId, decode, encode,
+    MembershipUpdate, NodeId, decode, encode, get_own_level,
 };
 
 use super::message::{compute_checksum, count_fitting_items, send_batches, send_message};
@@ -99,6 +100,7 @@ impl Gossip {
             }
             let mut all_updates = membership.list_missing_updates(&MembershipDigest::default());
             all_updates.retain(|update| !matches!(update, MembershipUpdate::Incarnation(_)));
+            record_active_level(&mut context.ledger, &membership);
             context.ledger.put_metadata(METADATA_KEY, encode(&all_updates));
             context.shard_registry.add_first_shards(&membership);
         }
@@ -143,6 +145,7 @@ impl Gossip {
             let _ =
                 Arc::make_mut(&mut context.membership).apply_confirmed_updates(&updates, &context.verifier);
         }
+        record_active_level(&mut context.ledger, &context.membership);
         context.shard_registry.add_first_shards(&context.membership);
         self.forwarded = ForwardedMembership::new(context);
         self.rebuild_overlay(context);
@@ -196,6 +199,11 @@ impl Gossip {
         self.overlay.rebuild(&context.membership, context.me.node);
         self.is_directory_node = is_directory_node(&context.membership, &context.me.node);
     }
+}
+
+/// A process that lacks the active level writes none of its formats.
+fn record_active_level(ledger: &mut Ledger, membership: &jesper_types::Membership) {
+    ledger.raise_level(membership.get_active_level().min(get_own_level()));
 }
 
 /// In a small pool, these labs and this node's form a quorum.

@@ -111,7 +111,7 @@ impl LocalShard {
             .filter(|_| !election.ignores_owner_heads && !must_repeat_forced_seal(self.get_log(context)))
             .or_else(|| self.build_forced_seal(context, election));
         if body.is_some() {
-            tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
+            tracing::info!(shard = ?self.shard.id, term = term.number, "starting a term as the writer");
             context.counters.started_terms += 1;
             self.witnesses = self.get_witness_search(context, election).select_witnesses(context);
             self.start_writer(context, term);

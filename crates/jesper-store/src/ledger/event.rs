@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::test_hooks::NextLevelValue;
 use jesper_types::{CertifiedHead, Descriptor, Receipt, ShardId};
 
 use super::chain_index::IndexedChains;
@@ -74,6 +75,7 @@ pub(super) enum Event {
         shard_id: ShardId,
         chains: IndexedChains,
     },
+    NextLevel(NextLevelValue),
 }
 
 impl Ledger {
@@ -152,6 +154,7 @@ impl Ledger {
                 self.state.get_shard_mut(&shard_id).chain_index.replace_chains(chains);
             }
             Event::Discard(extent) => self.log.erase_extent(extent),
+            Event::NextLevel(_) => {}
         }
     }
 

@@ -20,6 +20,7 @@ mod export;
 mod head_log;
 mod header_cache;
 mod import;
+mod level;
 mod lifecycle;
 mod link_repair;
 mod link_validation;

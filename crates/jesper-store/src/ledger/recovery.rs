@@ -86,9 +86,12 @@ impl Ledger {
             damage: Default::default(),
         };
         let mut damaged = DamagedShards::default();
+        ledger.check_level()?;
         ledger.load_relocations()?;
         let checkpoint_relocations = std::mem::take(&mut ledger.relocations);
-        ledger.replay_events(checkpoint.position, &mut damaged)?;
+        // The level explains an entry that does not decode.
+        let replay_result = ledger.replay_events(checkpoint.position, &mut damaged);
+        ledger.check_level().and(replay_result)?;
         ledger.rebuild_tails(&mut damaged)?;
         ledger.load_relocations()?;
         if ledger.relocations != checkpoint_relocations {

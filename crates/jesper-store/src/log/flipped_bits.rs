@@ -69,6 +69,7 @@ impl SegmentLog {
                 self.uncorrectable_locations.borrow_mut().insert(location);
                 return Err(error);
             }
+            tracing::warn!(position = location, "corrected a damaged log entry by its checksums");
         }
         let mut corrections = self.corrected_bytes.borrow_mut();
         let previous_count = corrections.len();

@@ -327,7 +327,11 @@ pub(super) fn repair_bytes(disk: &dyn Disk, name: &str, offset: u64, bytes: &mut
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => continue,
             result => result?,
         };
+        let stored = covered.clone();
         stripe.repair_blocks(&mut covered);
+        if let Some(index) = covered.iter().zip(&stored).position(|(rebuilt, stored)| rebuilt != stored) {
+            tracing::warn!(file = name, offset = start + index as u64, "rebuilt damaged data from parity");
+        }
         copy_overlap(bytes, offset, &covered, start);
     }
     Ok(())

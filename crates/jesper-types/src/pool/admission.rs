@@ -1,4 +1,4 @@
-//! The certificates by which sponsors admit or remove a lab, or amend the settings.
+//! The certificates by which sponsors admit or remove a lab, amend the settings or activate a level.
 
 use std::collections::BTreeMap;
 
@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Amendment, NodeList};
 use crate::{
-    Descriptor, KeyRange, LabId, Member, NodeId, PoolId, REPLICA_COUNT, ReplicaGroupId, SecretKey, Signable,
-    Signature,
+    Descriptor, KeyRange, LabId, Level, Member, NodeId, PoolId, REPLICA_COUNT, ReplicaGroupId, SecretKey,
+    Signable, Signature,
 };
 
 /// The terms on which a lab enters the pool, as a founder or later.
@@ -43,6 +43,15 @@ pub enum Decision {
         admission: Box<Admission>,
     },
     Amend(Box<Amendment>),
+    /// Lets nodes write the formats of this level. The highest one applies.
+    Activate(Level),
+    /// As `Remove`, and each node erases the lab's data after that much uptime. It can follow another removal of the
+    /// lab, and the longest period applies.
+    #[serde(rename = "remove_and_erase")]
+    RemoveAndErase {
+        lab: LabId,
+        period_seconds: u64,
+    },
 }
 
 /// A decision with its sponsors' root key signatures. It takes effect with `sponsor_count` of them.
@@ -64,17 +73,27 @@ impl Decision {
         match self {
             Self::AdmitInSite { site, .. } => Some(site),
             Self::AdmitWithIncarnations { site, .. } => site.as_deref(),
-            Self::Admit(_) | Self::Remove(_) | Self::Amend(_) => None,
+            _ => None,
         }
+    }
+
+    pub fn get_removed_lab(&self) -> Option<LabId> {
+        match self {
+            Self::Remove(lab) | Self::RemoveAndErase { lab, .. } => Some(*lab),
+            _ => None,
+        }
+    }
+
+    /// Returns the seconds after which the data of the lab that this decision removes is erased.
+    pub fn get_erasure_period(&self) -> Option<u64> {
+        if let Self::RemoveAndErase { period_seconds, .. } = self { Some(*period_seconds) } else { None }
     }
 
     /// Returns the incarnations of the first replicas of the lab that this decision admits.
     pub fn get_incarnations(&self) -> [u64; REPLICA_COUNT] {
         match self {
             Self::AdmitWithIncarnations { incarnations, .. } => *incarnations,
-            Self::Admit(_) | Self::AdmitInSite { .. } | Self::Remove(_) | Self::Amend(_) => {
-                [0; REPLICA_COUNT]
-            }
+            _ => [0; REPLICA_COUNT],
         }
     }
 }

@@ -1,8 +1,9 @@
 //! The settings that sponsors can change after the founding.
 //!
 //! An amendment states all of them, and the highest one applies, so the order of arrival does not matter. A node that
-//! has an earlier one can only refuse a write, a job or a move, or time a repair differently. What two nodes must agree
-//! on stays as founded: the number of sponsors, the sites' caps and the period of a lease.
+//! has an earlier one applies the earlier limits: it can refuse a write, a job or a move that is now allowed, admit one
+//! that is not, such as a write above a lowered quota, or time a repair differently. None of that loses a write. What
+//! two nodes must agree on stays as founded: the number of sponsors, the sites' caps and the period of a lease.
 
 use std::collections::BTreeMap;
 

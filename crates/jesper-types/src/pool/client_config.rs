@@ -1,5 +1,6 @@
 //! The client config, `client.toml`: one user's secret keys and the location of the pool config.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,6 +28,14 @@ pub struct ClientConfig {
     /// The default of `--timeout`.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub timeout: Option<Duration>,
+    /// The URL of a SOCKS5 or HTTP proxy through which nodes are reached.
+    pub proxy: Option<String>,
+    /// The domains, IP addresses and networks that are dialed without `proxy`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub no_proxy: Vec<String>,
+    /// By a node's published `HOST:PORT`, the one to dial instead.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub addresses: BTreeMap<String, String>,
     #[serde(default)]
     pub data_keys: DataKeys,
 }

@@ -55,6 +55,11 @@ impl Lab {
         self.removal.is_some()
     }
 
+    /// Returns the seconds of uptime after which a node erases the data of this removed lab.
+    pub fn get_erasure_period(&self) -> Option<u64> {
+        self.removal.as_ref()?.decision.get_erasure_period()
+    }
+
     pub fn is_founder(&self) -> bool {
         self.admission.is_none()
     }

@@ -4,10 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use super::{
-    Amendment, ConfigError, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry, PoolConfig,
-    SiteCaps, SponsorCertificate, TierTable, placement::Candidate, write_file,
+    Amendment, ConfigError, Decision, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry,
+    PoolConfig, SiteCaps, SponsorCertificate, TierTable, placement::Candidate, write_file,
 };
-use crate::{Descriptor, FileFormat, Incarnation, LabId, Member, NodeId, PoolId, Signed, Verifier, decode};
+use crate::{
+    Descriptor, FOUNDING_LEVEL, FileFormat, Incarnation, LabId, Level, Member, NodeId, PoolId, Signed,
+    Verifier, decode,
+};
 
 /// Version 1 has no header.
 const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", version: 3 };
@@ -19,6 +22,8 @@ pub struct Membership {
     settings: Arc<Amendment>,
     /// The certificate of `settings`, unless they are those of the founding.
     pub(super) amendment: Option<Arc<SponsorCertificate>>,
+    /// The certificate of the highest activated level.
+    pub(super) activation: Option<Arc<SponsorCertificate>>,
     sponsor_count: usize,
     /// The founders by name, then the other labs in the order in which their admissions were applied.
     labs: Vec<Arc<Lab>>,
@@ -42,6 +47,7 @@ impl Membership {
                 weight_caps: Default::default(),
             }),
             amendment: None,
+            activation: None,
             sponsor_count: config.settings.sponsor_count.map_or(majority, |count| count as usize),
             labs: Vec::new(),
             lab_indexes: foldhash::HashMap::default(),
@@ -96,6 +102,14 @@ impl Membership {
     /// Returns the latest amendment, or the founding settings as number 0.
     pub fn settings(&self) -> &Amendment {
         &self.settings
+    }
+
+    /// Returns the highest level whose stored and signed formats may be written or accepted. It never decreases.
+    pub fn get_active_level(&self) -> Level {
+        match self.activation.as_ref().map(|certificate| &certificate.decision) {
+            Some(Decision::Activate(level)) => *level,
+            _ => FOUNDING_LEVEL,
+        }
     }
 
     /// No amendment changes this, because a forced seal must outwait the leases of nodes that have missed it.
@@ -245,6 +259,11 @@ impl Membership {
         for lab in self.labs.clone() {
             self.store_lab(Lab::clone(&lab));
         }
+    }
+
+    pub(super) fn store_activation(&mut self, certificate: &Arc<SponsorCertificate>) {
+        self.activation = Some(certificate.clone());
+        self.generation += 1;
     }
 
     pub(super) fn store_lab(&mut self, mut lab: Lab) {

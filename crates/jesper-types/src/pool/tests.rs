@@ -142,6 +142,44 @@ fn amendments_converge_in_any_order_and_keep_the_lease_period() {
 }
 
 #[test]
+fn activations_need_the_sponsors_and_merge_by_maximum() {
+    let (pool, verifier) = create_pool();
+    let create_activation =
+        |level, sponsor_count| create_update(sign_decision(&pool, &Decision::Activate(level), sponsor_count));
+    let [mut first, mut second] = [(); 2].map(|()| pool.membership.clone());
+    assert!(matches!(
+        first.apply_update(&create_activation(6, 3), &verifier),
+        Err(MembershipError::MissingSponsors { .. })
+    ));
+    assert_eq!(first.apply_update(&create_activation(5, 4), &verifier), Ok(false));
+    assert_eq!(first.apply_update(&create_activation(6, 4), &verifier), Ok(true));
+    second.apply_updates(&[create_activation(7, 4), create_activation(6, 4)], &verifier).unwrap();
+    assert_eq!([&pool.membership, &first, &second].map(Membership::get_active_level), [5, 6, 7]);
+
+    assert_eq!(first.list_missing_updates(&second.compute_digest()), []);
+    first.apply_updates(&second.list_missing_updates(&first.compute_digest()), &verifier).unwrap();
+    assert_eq!((first.get_active_level(), first.compute_digest()), (7, second.compute_digest()));
+    assert_eq!(first.count_certificates(), 0, "an activation must void no reservation");
+}
+
+#[test]
+fn the_longest_erasure_period_of_a_removed_lab_applies_in_any_order() {
+    let (pool, verifier) = create_pool();
+    let lab = pool.labs[6].id;
+    let [short, long] = [10, 20].map(|period_seconds| Decision::RemoveAndErase { lab, period_seconds });
+    let updates = [Decision::Remove(lab), short, long]
+        .map(|decision| create_update(sign_decision(&pool, &decision, 4)));
+    let [mut first, mut second] = [(); 2].map(|()| pool.membership.clone());
+    for (update, expected) in updates.iter().zip([None, Some(10), Some(20)]) {
+        first.apply_update(update, &verifier).unwrap();
+        second.apply_updates(&first.list_missing_updates(&second.compute_digest()), &verifier).unwrap();
+        assert_eq!(second.get_lab(&lab).unwrap().get_erasure_period(), expected);
+    }
+    assert_eq!(second.apply_updates(&updates, &verifier), Ok(false));
+    assert_eq!((second.get_lab(&lab).unwrap().is_removed(), second.count_certificates()), (true, 1));
+}
+
+#[test]
 fn removal_retires_nodes_and_revokes_users_for_good() {
     let (mut pool, verifier) = create_pool();
     let removal = create_update(sign_decision(&pool, &Decision::Remove(pool.labs[6].id), 4));

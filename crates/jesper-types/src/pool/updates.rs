@@ -10,7 +10,7 @@ use super::{
     Admission, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
     SponsorCertificate, compute_default_weight_cap, validate_name,
 };
-use crate::{Hash, Incarnation, LabId, Signature, Signed, Verifier, VerifyError, hash_object};
+use crate::{Hash, Incarnation, LabId, Level, Signature, Signed, Verifier, VerifyError, hash_object};
 
 /// A node ends its response to a membership request with the update that reaches this size.
 pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
@@ -29,6 +29,7 @@ pub enum MembershipUpdate {
 pub struct MembershipDigest {
     labs: BTreeMap<LabId, LabDigest>,
     amendment: Option<AmendmentRank>,
+    active_level: Level,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -137,6 +138,7 @@ impl Membership {
         MembershipDigest {
             labs: digests.filter(|(_, digest)| *digest != LabDigest::default()).collect(),
             amendment: self.settings().compute_rank(),
+            active_level: self.get_active_level(),
         }
     }
 
@@ -172,13 +174,16 @@ impl Membership {
                         .map(|notice| MembershipUpdate::Incarnation(notice.clone().into())),
                 );
             }
-            if !remote.has_removal {
+            if !remote.has_removal || local.erasure_period > remote.erasure_period {
                 removals.extend(lab.removal.clone().map(MembershipUpdate::Certificate));
             }
         }
         updates.append(&mut removals);
         if self.settings().compute_rank() > digest.amendment {
             updates.extend(self.amendment.clone().map(MembershipUpdate::Certificate));
+        }
+        if self.get_active_level() > digest.active_level {
+            updates.extend(self.activation.clone().map(MembershipUpdate::Certificate));
         }
         updates
     }
@@ -304,8 +309,10 @@ impl Membership {
                     None => Err(MembershipError::InvalidFirstReplicas(lab.name)),
                 }
             }
-            Decision::Remove(id) => {
-                Ok(Some(self.require_lab(id)?).filter(|lab| !lab.is_removed()).cloned().map(|mut lab| {
+            Decision::Remove(id) | Decision::RemoveAndErase { lab: id, .. } => {
+                let period = certificate.decision.get_erasure_period();
+                let is_new = |lab: &&Lab| !lab.is_removed() || period > lab.get_erasure_period();
+                Ok(Some(self.require_lab(id)?).filter(is_new).cloned().map(|mut lab| {
                     lab.removal = Some(certificate.clone());
                     lab.rebuild_nodes();
                     lab
@@ -315,6 +322,10 @@ impl Membership {
                 amendment.validate()?;
                 let is_higher = amendment.compute_rank() > self.settings().compute_rank();
                 return Ok(is_higher.then(|| self.store_amendment(amendment, certificate)).is_some());
+            }
+            Decision::Activate(level) => {
+                let is_higher = *level > self.get_active_level();
+                return Ok(is_higher.then(|| self.store_activation(certificate)).is_some());
             }
         }?;
         Ok(changed_lab.map(|lab| self.store_lab(lab)).is_some())
@@ -405,6 +416,7 @@ impl MembershipError {
 struct LabDigest {
     has_admission: bool,
     has_removal: bool,
+    erasure_period: Option<u64>,
     precedence: (u64, u64),
     list_hash: Option<Hash>,
     incarnation_hash: Option<Hash>,
@@ -417,6 +429,7 @@ impl LabDigest {
         Self {
             has_admission: lab.admission.is_some(),
             has_removal: lab.is_removed(),
+            erasure_period: lab.get_erasure_period(),
             precedence: lab.lists.first().map(|list| list.get_precedence()).unwrap_or_default(),
             list_hash: (!lab.lists.is_empty()).then_some(lab.list_hash),
             incarnation_hash: (!members.is_empty()).then(|| hash_object("jesper.incarnations", &members)),

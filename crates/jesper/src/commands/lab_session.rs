@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
-use jesper_admin::LabDirectory;
-use jesper_client::{Client, LabSurvey, Publisher, RecordClient};
+use jesper_admin::{CLIENT_FILE_NAME, LabDirectory};
+use jesper_client::{Client, LabSurvey, Publisher, RecordClient, Routing, create_routing};
 use jesper_types::wire::{VersionClaim, VersionReservation};
-use jesper_types::{DataKeys, Lab, Membership, RESERVED_VERSION_STEP, compute_next_version};
+use jesper_types::{ClientConfig, DataKeys, Lab, Membership, RESERVED_VERSION_STEP, compute_next_version};
 use serde_json::Value;
 
 use super::membership_lock::MembershipLock;
@@ -28,6 +28,9 @@ pub struct LabArguments {
     /// Do not contact the pool; publish the result later with `jesper pool publish`
     #[arg(long)]
     pub offline: bool,
+    /// The address of any current node, if those in the pool files no longer work
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "offline")]
+    pub bootstrap: Option<String>,
 }
 
 /// An open, locked lab directory.
@@ -43,6 +46,8 @@ pub struct LabSession<'a> {
     responding_lab_count: usize,
     /// The pool of a directory whose `lab.toml` is from before `lab join`.
     unjoined_pool: Option<Membership>,
+    routing: Routing,
+    bootstrap: Option<String>,
     context: &'a Context,
 }
 
@@ -102,8 +107,17 @@ impl LabArguments {
             discards_rotation: false,
             responding_lab_count: 0,
             unjoined_pool,
+            routing: self.load_routing(context)?,
+            bootstrap: self.bootstrap.clone(),
             context,
         })
+    }
+
+    /// Uses the selected client config, or else that of the lab directory. These commands need neither.
+    fn load_routing(&self, context: &Context) -> Result<Routing> {
+        let config =
+            context.load_config().or_else(|_| ClientConfig::load(&self.lab_directory.join(CLIENT_FILE_NAME)));
+        Ok(config.ok().as_ref().map(create_routing).transpose()?.unwrap_or_default())
     }
 
     /// Adds the generations that saved values use, but that the published key ring has lost, and publishes it again.
@@ -169,7 +183,11 @@ impl LabSession<'_> {
     pub async fn connect(&self, membership: &Membership) -> Result<RecordClient> {
         let mut last_error = None;
         for client in self.create_clients(membership) {
-            match client.refresh_membership().await {
+            let result = match &self.bootstrap {
+                Some(address) => client.refresh_membership_from(address).await,
+                None => client.refresh_membership().await,
+            };
+            match result {
                 Ok(()) => return Ok(client),
                 Err(error) => last_error = Some(error),
             }
@@ -330,8 +348,9 @@ impl LabSession<'_> {
 
     fn create_clients(&self, membership: &Membership) -> impl Iterator<Item = RecordClient> {
         let timeout = self.context.timeout.unwrap_or(DEFAULT_TIMEOUT);
-        self.lab
-            .list_root_keys()
-            .map(move |key| RecordClient::new(membership.clone(), self.lab.id(), key).with_timeout(timeout))
+        self.lab.list_root_keys().map(move |key| {
+            RecordClient::new_with_routing(membership.clone(), self.lab.id(), key, self.routing.clone())
+                .with_timeout(timeout)
+        })
     }
 }

@@ -21,6 +21,7 @@ mod node_drain;
 mod node_replace_disk;
 mod node_run;
 mod pool;
+mod pool_activation;
 mod pool_amendment;
 mod pool_merge;
 mod pool_settings;

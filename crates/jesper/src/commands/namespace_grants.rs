@@ -115,7 +115,9 @@ impl GrantArguments {
                 directory.ok_or_else(|| ExitCode::Denied.with_message(message))?.into()
             }
         };
-        let session = LabArguments { lab_directory, offline: self.offline }.open_session(context).await?;
+        let session = LabArguments { lab_directory, offline: self.offline, bootstrap: None }
+            .open_session(context)
+            .await?;
         let lab = session.lab.get_membership()?.find_lab(&self.lab).map(|lab| lab.id);
         let lab = lab.filter(|lab| *lab != session.lab.id()).ok_or_else(|| {
             ExitCode::Usage.with_message(format!("the pool has no other lab named {:?}", self.lab))

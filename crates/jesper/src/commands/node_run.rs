@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use jesper_node::Node;
+use jesper_node::{LogLimit, Node};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -35,7 +35,11 @@ pub(super) fn start_logging(filter: Targets) {
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal());
     // A full disk fails writes to a log file, and reporting that on stderr would panic.
-    tracing_subscriber::registry().with(format.log_internal_errors(false)).with(filter).init();
+    tracing_subscriber::registry()
+        .with(format.log_internal_errors(false))
+        .with(LogLimit::default())
+        .with(filter)
+        .init();
 }
 
 pub(super) async fn wait_for_stop_signal() {

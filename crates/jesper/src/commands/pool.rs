@@ -1,4 +1,4 @@
-//! `jesper pool`: founds a pool, and changes its labs and settings by their sponsors' signatures.
+//! `jesper pool`: founds a pool, and changes its labs, settings and level by their sponsors' signatures.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool}
 use jesper_client::{Publisher, RecordClient};
 use jesper_types::wire::VersionClaim;
 use jesper_types::{
-    Admission, Decision, LabId, LabSites, MAX_WEIGHT_CAP, MIN_LAB_COUNT, Membership, MembershipError,
+    Admission, Decision, LabId, LabSites, Level, MAX_WEIGHT_CAP, MIN_LAB_COUNT, Membership, MembershipError,
     MembershipUpdate, SponsorCertificate, Verifier,
 };
 use serde::Serialize;
@@ -19,10 +19,11 @@ use serde_json::json;
 use super::lab_session::{LabArguments, LabSession};
 use super::membership_lock::MembershipLock;
 use super::node_drain::count_shards_dependent_on_lab;
+use super::pool_activation::{check_activation, describe_activation};
 use super::pool_amendment::{AmendArguments, describe_amendment, print_settings};
 use super::pool_merge::merge_certificates;
 use super::pool_settings::SettingsArguments;
-use super::publication::{publish_lab_file, require_lab_count, require_quorum};
+use super::publication::{publish_lab_file, publish_unordered_update, require_lab_count, require_quorum};
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
 
@@ -72,6 +73,9 @@ enum PoolCommand {
     Remove {
         /// The lab's name or id
         name: String,
+        /// Have each node erase the lab's data after this time, such as 90d. Also for a lab that is already removed [default: keep it]
+        #[arg(long, value_name = "DURATION", value_parser = parse_erasure_period)]
+        erase_after: Option<u64>,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -82,9 +86,16 @@ enum PoolCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Propose to let nodes write the formats of a new release, once all run it, as the first sponsor
+    Activate {
+        /// The release's level, which `jesper status` shows
+        level: Level,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Add this lab's signature to a certificate; the last required one publishes it
     Sign {
-        /// The file from `pool admit`, `pool remove` or `pool amend`
+        /// The file from `pool admit`, `pool remove`, `pool amend` or `pool activate`
         certificate: PathBuf,
         #[command(flatten)]
         lab: LabArguments,
@@ -105,6 +116,12 @@ enum PoolCommand {
         #[command(flatten)]
         overrides: Overrides,
     },
+    /// Update this client's addresses from one current node, if those that it knows no longer work
+    Refresh {
+        /// The address of any node; several labs must confirm its answer
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+    },
     /// List the pool's labs
     Labs,
     /// Show the pool's present limits, tiers and weight caps
@@ -113,7 +130,7 @@ enum PoolCommand {
 
 #[derive(Clone, Copy, Default, clap::Args)]
 struct Overrides {
-    /// Remove a lab even if that can lose other labs' saved writes, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
+    /// Remove a lab even if that can lose other labs' saved writes, activate a level that nodes lack, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
     #[arg(long)]
     force: bool,
     /// Admit or remove a lab although most labs are destroyed; labs that are only down can hold a conflicting certificate
@@ -152,8 +169,12 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                     })
                     .await
             }
-            PoolCommand::Remove { name, proposal } => {
-                let find_lab = |pool: &Membership| pool.find_lab(&name).map(|lab| Decision::Remove(lab.id));
+            PoolCommand::Remove { name, erase_after, proposal } => {
+                let create_decision = |lab| match erase_after {
+                    Some(period_seconds) => Decision::RemoveAndErase { lab, period_seconds },
+                    None => Decision::Remove(lab),
+                };
+                let find_lab = |pool: &Membership| pool.find_lab(&name).map(|lab| create_decision(lab.id));
                 proposal
                     .propose_decision(context, |pool| {
                         find_lab(pool).with_context(|| format!("the pool has no lab named {name:?}"))
@@ -163,6 +184,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             PoolCommand::Amend { changes, proposal } => {
                 proposal.propose_decision(context, |pool| changes.create_decision(pool)).await
             }
+            PoolCommand::Activate { level, proposal } => {
+                proposal.propose_decision(context, |_| Ok(Decision::Activate(level))).await
+            }
             PoolCommand::Merge { files, output } => merge_certificates(&files, &output, context).await,
             PoolCommand::Settings => print_settings(context).await,
             PoolCommand::Sign { certificate: path, lab } => {
@@ -171,9 +195,17 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 sign_certificate(session, file.certificate, &path, context).await
             }
             PoolCommand::Publish { file, overrides } => publish_file(&file, overrides, context).await,
+            PoolCommand::Refresh { address } => refresh_addresses(&address, context).await,
             PoolCommand::Labs => list_labs(context).await,
         }
     })
+}
+
+/// Returns seconds, rounded up.
+fn parse_erasure_period(text: &str) -> Result<u64> {
+    let seconds = super::namespace::parse_age(text)?.as_secs_f64().ceil() as u64;
+    ensure!((1..=u32::MAX.into()).contains(&seconds), "the period must be between 1s and 136years");
+    Ok(seconds)
 }
 
 fn parse_lab_sites(arguments: &[String]) -> Result<LabSites> {
@@ -222,7 +254,7 @@ async fn sign_certificate(
         let failure = "the certificate is complete, but not published; retry with `jesper pool publish`";
         let client = session.connect(&membership).await.context(failure)?;
         let publisher = session.create_publisher(&membership);
-        publish_decision(&client, publisher, &mut membership, certificate, Overrides::default())
+        publish_decision(context, &client, publisher, &mut membership, certificate, Overrides::default())
             .await
             .context(failure)?;
         session.lab.set_membership(membership)?;
@@ -258,18 +290,32 @@ fn check_decision(decision: &Decision, membership: &Membership) -> Result<String
             ))
         }
         Decision::Amend(amendment) => describe_amendment(amendment, membership),
-        Decision::Remove(id) => {
-            let lab = membership
-                .get_lab(id)
-                .filter(|lab| !lab.is_removed())
-                .ok_or(MembershipError::UnknownLab(*id))?;
+        Decision::Activate(level) => describe_activation(*level, membership),
+        Decision::Remove(id) | Decision::RemoveAndErase { lab: id, .. } => {
+            let period = decision.get_erasure_period();
+            let lab = membership.get_lab(id).ok_or(MembershipError::UnknownLab(*id))?;
+            let fate = match period.map(Duration::from_secs).map(humantime::format_duration) {
+                Some(period) => format!("its data is erased after {period}"),
+                None => "its data is kept".into(),
+            };
+            if lab.is_removed() {
+                ensure!(
+                    period > lab.get_erasure_period(),
+                    "lab {} is already removed; --erase-after can only set its period or extend it",
+                    lab.name
+                );
+                return Ok(format!("decision about the removed lab {} (id {id}) that {fate}", lab.name));
+            }
             let remaining_count =
                 membership.list_labs().filter(|other| other.id != *id && other.weight > 0).count();
             if remaining_count < MIN_LAB_COUNT {
                 return Err(MembershipError::TooFewLabs(remaining_count))
                     .context("admit another lab before this removal");
             }
-            Ok(format!("removal of lab {} (id {id}), after which its jobs count for no lab's tier", lab.name))
+            Ok(format!(
+                "removal of lab {} (id {id}), after which its jobs count for no lab's tier and {fate}",
+                lab.name
+            ))
         }
     }
 }
@@ -291,27 +337,30 @@ async fn publish_file(path: &Path, overrides: Overrides, context: &Context) -> R
             if overrides.without_quorum {
                 return Err(ExitCode::Usage.with_message("--without-quorum applies only to a certificate"));
             }
-            let secret_key = context.load_config()?.secret_key;
-            publish_lab_file(&client, &secret_key, &file, overrides.force).await?
+            publish_lab_file(&client, &file, overrides.force).await?
         }
-        PublicFile::Certificate(file) => publish_certificate(client, file.certificate, overrides).await?,
+        PublicFile::Certificate(file) => {
+            publish_certificate(context, client, file.certificate, overrides).await?
+        }
     }
     context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
 }
 
 async fn publish_certificate(
+    context: &Context,
     client: RecordClient,
     certificate: SponsorCertificate,
     overrides: Overrides,
 ) -> Result<()> {
     let mut membership = client.fetch_published_membership(&[client.lab()]).await?;
     let publisher = Publisher::new(vec![client.clone()], client.lab());
-    publish_decision(&client, publisher, &mut membership, certificate, overrides).await
+    publish_decision(context, &client, publisher, &mut membership, certificate, overrides).await
 }
 
 /// Publishes `certificate` and applies it to `membership`. A node keeps its first admission of a lab, and six labs must
 /// remain, so a quorum of labs must reserve its position after the certificates that it was checked against.
 async fn publish_decision(
+    context: &Context,
     client: &RecordClient,
     publisher: Publisher,
     membership: &mut Membership,
@@ -321,6 +370,16 @@ async fn publish_decision(
     let (mut known, verifier) = (membership.clone(), Verifier::new(membership.pool_id()));
     let update = MembershipUpdate::Certificate(Arc::new(certificate.clone()));
     membership.apply_update(&update, &verifier)?;
+    if let Decision::Activate(level) = certificate.decision {
+        check_activation(context, &known, level, overrides.force).await?;
+        return publish_unordered_update(&publisher, update, &known).await;
+    }
+    let removed_lab = certificate.decision.get_removed_lab();
+    if certificate.decision.get_erasure_period().is_some()
+        && removed_lab.and_then(|id| known.get_lab(&id)).is_some_and(|lab| lab.is_removed())
+    {
+        return publish_unordered_update(&publisher, update, &known).await;
+    }
     let mut lock = MembershipLock::for_update(update.clone(), overrides.force);
     let (mut checked_labs, mut attempt_count) = (None, 0);
     let (publisher, mut voters) = loop {
@@ -336,7 +395,9 @@ async fn publish_decision(
         let labs = BTreeSet::from_iter(known.list_labs().map(|lab| lab.id));
         match &certificate.decision {
             // Other labs can have left since the sponsors signed. These checks can outlast the lock's lease.
-            Decision::Remove(id) if labs.contains(id) && checked_labs.as_ref() != Some(&labs) => {
+            Decision::Remove(id) | Decision::RemoveAndErase { lab: id, .. }
+                if labs.contains(id) && checked_labs.as_ref() != Some(&labs) =>
+            {
                 check_decision(&certificate.decision, &known)?;
                 if !overrides.force {
                     check_remaining_copies(client, *id).await?;
@@ -344,7 +405,7 @@ async fn publish_decision(
                 checked_labs = Some(labs);
                 continue;
             }
-            Decision::Remove(_) => {}
+            Decision::Remove(_) | Decision::RemoveAndErase { .. } | Decision::Activate(_) => {}
             // Repeating a publication succeeds.
             Decision::Amend(amendment) if **amendment == *known.settings() => {}
             Decision::Amend(amendment) => known.check_next_amendment(amendment)?,
@@ -371,12 +432,12 @@ async fn publish_decision(
         tokio::time::sleep(RESERVATION_RETRY_DELAY).await;
     };
     // The nodes of a removed lab stop, and those of an admitted one are not running yet.
-    if let Decision::Remove(_) = certificate.decision {
+    if removed_lab.is_some() {
         voters.apply_update(&update, &verifier)?;
     }
     let mut outcome = publisher.with_voters(&voters).publish_reserved_updates(vec![update]).await;
     // A node that has already received the removal by gossip denies this client's request.
-    if certificate.decision == Decision::Remove(client.lab()) {
+    if removed_lab == Some(client.lab()) {
         outcome.quorum = 1;
     }
     require_quorum(&outcome, "hold the certificate")
@@ -399,6 +460,21 @@ fn check_signed_admission(admission: &Admission, decision: &Decision, membership
         "{lost_count} of the first replicas of lab {name} are retired or have a new disk; start again with `jesper pool admit`"
     );
     Ok(())
+}
+
+async fn refresh_addresses(address: &str, context: &Context) -> Result<()> {
+    let (client, config) = (context.connect()?.records().clone(), context.load_config()?);
+    client.refresh_membership_from(address).await?;
+    let membership = client.get_membership();
+    match config.state_directory {
+        Some(_) => config.save_membership(&membership)?,
+        None => membership.save_updates(&jesper_types::get_updates_path(&config.pool))?,
+    }
+    let node_count = membership.list_nodes().count();
+    context.print_result(
+        &json!({ "node_count": node_count }),
+        format!("Saved the addresses of {node_count} nodes."),
+    )
 }
 
 #[derive(Serialize)]

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use jesper_admin::LabFile;
 use jesper_client::{LabSurvey, Publisher, RecordClient, ReservationOutcome};
 use jesper_types::wire::VersionClaim;
-use jesper_types::{Lab, Membership, MembershipError, NodeList, SecretKey, Verifier};
+use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate, NodeList, Verifier};
 
 use super::membership_lock::MembershipLock;
 use crate::exit::ExitCode;
@@ -82,19 +82,13 @@ impl<'a> Publication<'a> {
 }
 
 /// Publishes the `lab.toml` of any lab. Without its root key, this cannot merge another published change into it.
-pub async fn publish_lab_file(
-    client: &RecordClient,
-    secret_key: &SecretKey,
-    file: &LabFile,
-    is_forced: bool,
-) -> Result<()> {
+pub async fn publish_lab_file(client: &RecordClient, file: &LabFile, is_forced: bool) -> Result<()> {
     let (id, name) = (file.lab.compute_lab_id(), &file.lab.name);
     client.refresh_membership().await?;
     let (mut unpublished, update) = ((*client.get_membership()).clone(), file.to_list_update());
     // An invalid list adds no address, and the following checks report it.
     let _ = unpublished.apply_update(&update, client.verifier());
-    let address_client =
-        RecordClient::new(unpublished, client.lab(), secret_key).with_timeout(client.timeout());
+    let address_client = client.with_other_membership(unpublished);
     let publisher = Publisher::new(vec![client.clone()], id).with_unpublished_addresses(address_client);
     // The request for the lock gives the list to every lab, and a lying one can spread it.
     survey_file(&publisher, client, file, is_forced).await?;
@@ -183,6 +177,19 @@ pub async fn check_rotation(publisher: &Publisher, known: &Membership, list: &No
         require_own_nodes(&publisher.query_lab_membership(known, true).await?, list)?;
     }
     Ok(())
+}
+
+/// Publishes a certificate that merges with every other one, and fails unless a quorum of labs holds it.
+pub async fn publish_unordered_update(
+    publisher: &Publisher,
+    update: MembershipUpdate,
+    known: &Membership,
+) -> Result<()> {
+    require_lab_count(
+        publisher.publish_updates(vec![update]).await?,
+        known.compute_lab_quorum(),
+        "hold the certificate",
+    )
 }
 
 /// Fails with the nodes' reason unless a quorum of labs has accepted a request.

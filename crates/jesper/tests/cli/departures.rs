@@ -97,3 +97,50 @@ async fn a_certificate_is_published_on_request_although_a_lost_one_has_the_reser
     pool.run_line(0, "pool publish lab-05.toml --force --without-quorum").assert_success();
     pool.run_line(0, "pool publish lab-06.toml --force").assert_failure(1, "admit another lab");
 }
+
+#[test]
+fn status_shows_a_removed_labs_data_until_the_sponsors_have_it_erased() {
+    const VALUE: &str = "a value that must be erased";
+    let pool = start_with_signed_removals();
+    pool.run_line(6, "namespace create raw --shared").assert_success();
+    pool.run_with_stdin(6, &["put", "-", "lab-06:raw/a"], VALUE.as_bytes()).assert_success();
+    let find_description = || {
+        let status = pool.run_line(0, "status --json").parse_json();
+        let mut problems = status["problems"].as_array().unwrap().iter();
+        let problem = problems.find(|problem| problem["kind"] == "removed_lab_data")?;
+        problem["description"].as_str().map(String::from)
+    };
+    let publish_period = |period: &str| {
+        pool.run_line(
+            0,
+            &format!("pool remove lab-06 --erase-after {period} -o {period}.toml --lab-dir pool/lab-00"),
+        )
+        .assert_success();
+        (1..4).for_each(|index| {
+            drop(
+                pool.run_line(0, &format!("pool sign {period}.toml --lab-dir pool/lab-0{index}"))
+                    .assert_success(),
+            )
+        });
+    };
+    let is_stored = || {
+        let files =
+            pool.nodes()[..6].iter().flat_map(|node| std::fs::read_dir(&node.data_directory).unwrap());
+        let mut contents = files.filter_map(|file| std::fs::read(file.ok()?.path()).ok());
+        contents.any(|bytes| bytes.windows(VALUE.len()).any(|window| window == VALUE.as_bytes()))
+    };
+    assert_eq!(find_description(), None);
+    pool.run_line(0, "pool publish lab-06.toml --force").assert_success();
+    wait_until("status shows the data", || {
+        find_description()
+            .is_some_and(|text| text.contains("of the removed lab lab-06; its removal states no period"))
+    });
+    assert!(is_stored());
+    let command = "pool remove lab-06 -o again.toml --lab-dir pool/lab-00";
+    pool.run_line(0, command).assert_failure(1, "already removed");
+    pool.run_line(0, &format!("{command} --erase-after 0s")).assert_failure(2, "between 1s and");
+
+    publish_period("2s");
+    wait_until("no disk holds the value", || find_description().is_none() && !is_stored());
+    pool.run_line(0, "--timeout 2s get lab-06:raw/a --allow-stale").assert_exit_code(4);
+}

@@ -97,3 +97,32 @@ fn an_operator_sees_the_failed_audits_of_their_own_node() {
     let status = pool.run(0, &["status", "--lab", &node.lab_name, "--json"]).parse_json();
     assert_eq!(list_problem_nodes(&status, "failed_audit"), [node.name.clone()].into());
 }
+
+#[test]
+fn logs_show_terms_seals_peers_and_repairs_from_parity() {
+    let mut layout = DevLayout::new(6, 1);
+    layout.settings.limits.split_record_count = 4;
+    let pool = start_pool_with_value(&layout);
+    let (writer, replica) = (&pool.nodes()[0], pool.locate_replicas(ADDRESS)[0]);
+    assert!(has_log_entry(writer, "starting a term as the writer"));
+    (0..8).for_each(|index| drop(pool.put_value(&format!("raw/{index}"), "value")));
+    wait_until("the writer and a replica log the split", || {
+        [writer, replica].iter().all(|node| has_log_entry(node, "a shard is sealed owner=\"lab-00\" "))
+    });
+
+    let count_lines = |text: &str| {
+        let log = std::fs::read_to_string(writer.get_log_path()).unwrap();
+        log.lines().filter(|line| line.contains(text) && line.contains(&replica.name)).count()
+    };
+    wait_until("the writer considers the replica up", || {
+        count_lines("is down") == count_lines("is up again")
+    });
+    let down_count = count_lines("is down");
+    replica.stop().unwrap();
+    wait_until("the writer logs the stop", || count_lines("is down") > down_count);
+    let path = replica.data_directory.join("identity");
+    std::fs::OpenOptions::new().write(true).open(path).unwrap().write_all_at(&[0x55; 20], 25).unwrap();
+    pool.start_nodes([replica]).unwrap();
+    assert!(has_log_entry(replica, "rebuilt damaged data from parity file=\"identity\""));
+    wait_until("the writer logs the return", || count_lines("is up again") > down_count);
+}

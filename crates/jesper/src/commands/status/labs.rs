@@ -2,15 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_types::status::NodeStatus;
-use jesper_types::{LabId, Membership};
+use jesper_types::{LabId, Level, Membership};
 use serde::Serialize;
 
 use super::problems::{Problem, ProblemKind};
 use super::survey::Survey;
-
-/// Bounds the output that a lying node causes.
-const MAX_VERSION_LENGTH: usize = 64;
+use super::versions::get_version;
 
 #[derive(Default, Serialize)]
 pub struct LabSummary {
@@ -19,6 +16,7 @@ pub struct LabSummary {
     pub node_count: usize,
     pub reachable_node_count: usize,
     pub versions: BTreeSet<String>,
+    pub levels: BTreeSet<Level>,
     /// What the lab's reachable nodes store, for any owner.
     pub disk_bytes: u64,
     pub free_bytes: u64,
@@ -37,6 +35,7 @@ pub fn summarize_labs(survey: &Survey, problems: &[Problem]) -> Vec<LabSummary> 
         if let Ok(status) = result {
             summary.reachable_node_count += 1;
             summary.versions.insert(get_version(status));
+            summary.levels.insert(status.level);
             summary.disk_bytes = summary.disk_bytes.saturating_add(status.disk_bytes);
             summary.free_bytes = summary.free_bytes.saturating_add(status.free_bytes);
         }
@@ -52,10 +51,6 @@ pub fn summarize_labs(survey: &Survey, problems: &[Problem]) -> Vec<LabSummary> 
         }
     }
     labs.into_values().collect()
-}
-
-pub fn get_version(status: &NodeStatus) -> String {
-    status.version.chars().take(MAX_VERSION_LENGTH).collect()
 }
 
 fn get_summary<'a>(

@@ -7,15 +7,18 @@ pub mod ok_to_stop;
 mod peer_reports;
 mod problems;
 mod quorum;
+mod removed_labs;
 mod report;
 mod serve;
 mod survey;
+mod versions;
 
 use std::net::SocketAddr;
 
 use anyhow::Result;
 
 use self::report::Report;
+pub use self::survey::NodeQueries;
 use self::survey::Survey;
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;

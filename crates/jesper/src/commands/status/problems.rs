@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::node_reports::list_reported_problems;
 use super::peer_reports::list_peer_problems;
+use super::removed_labs::list_removed_lab_data;
 use super::survey::Survey;
 use crate::commands::evidence::{EvidenceSummary, format_timestamp, name_fork_signers};
 use crate::output::format_bytes;
@@ -61,6 +62,7 @@ pub enum ProblemKind {
     Evidence,
     DrainingNode,
     CopyInProgress,
+    RemovedLabData,
 }
 
 /// Returns the problems, the most severe first and grouped by kind.
@@ -121,6 +123,7 @@ impl ProblemKind {
             | Self::Evidence
             | Self::DiskReadErrors
             | Self::DrainingNode
+            | Self::RemovedLabData
             | Self::CopyInProgress => Severity::Notice,
             _ => Severity::Warning,
         }
@@ -182,6 +185,9 @@ impl ProblemKind {
             }
             Self::DrainingNode => {
                 "Keep the node running until `jesper node drain NAME --wait` returns, then run `jesper node retire NAME`."
+            }
+            Self::RemovedLabData => {
+                "Copy out what is still needed. Sponsors set or extend the period with `jesper pool remove LAB --erase-after DURATION`."
             }
             Self::CopyInProgress => "Wait. The copy becomes a replica when it is complete.",
         }
@@ -378,6 +384,9 @@ impl ProblemFinder<'_> {
             let description =
                 format!("lab {lab} has no node, so its shards accept no writes and cannot move");
             self.add_problem(ProblemKind::NoWriter, Subject::Lab { lab }, description);
+        }
+        for (lab, description) in list_removed_lab_data(self.survey) {
+            self.add_problem(ProblemKind::RemovedLabData, Subject::Lab { lab }, description);
         }
         let (conflicts, evidence): (Vec<_>, Vec<_>) =
             evidence.iter().partition(|item| matches!(***item, Evidence::RootConflict(_)));

@@ -5,9 +5,10 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::labs::{LabSummary, get_version, summarize_labs};
+use super::labs::{LabSummary, summarize_labs};
 use super::problems::{Problem, Severity, list_problems};
 use super::survey::{Quota, Survey};
+use super::versions::Versions;
 use crate::output::{escape_control_characters, format_bytes};
 
 /// Text and the page show this many problems of each kind. The JSON output shows all.
@@ -18,7 +19,8 @@ pub struct Report<'a> {
     pub health: &'static str,
     pub node_count: usize,
     pub reachable_node_count: usize,
-    nodes: Vec<NodeVersion>,
+    #[serde(flatten)]
+    versions: Versions,
     pub labs: Vec<LabSummary>,
     pub disk_bytes: u64,
     pub free_bytes: u64,
@@ -33,13 +35,6 @@ pub struct Report<'a> {
     pub quota: &'a Quota,
     pub evidence_count: usize,
     pub problems: Vec<Problem>,
-}
-
-#[derive(Serialize)]
-struct NodeVersion {
-    node: String,
-    /// `None` if the node is not reachable.
-    version: Option<String>,
 }
 
 impl<'a> Report<'a> {
@@ -61,14 +56,7 @@ impl<'a> Report<'a> {
             },
             node_count: survey.nodes.len(),
             reachable_node_count: survey.nodes.values().flatten().count(),
-            nodes: survey
-                .nodes
-                .iter()
-                .map(|(node, result)| NodeVersion {
-                    node: survey.membership.get_node_name(node),
-                    version: result.as_ref().ok().map(get_version),
-                })
-                .collect(),
+            versions: Versions::new(survey),
             shard_count: survey.shards.len(),
             copy_counts,
             learner_count: survey.shards.iter().map(|shard| survey.list_learners(shard).len()).sum(),
@@ -79,21 +67,6 @@ impl<'a> Report<'a> {
             evidence_count: survey.evidence.len(),
             problems,
         }
-    }
-
-    /// Counts the nodes of the most common version, and names those of every other one.
-    fn format_versions(&self) -> String {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for NodeVersion { node, version } in &self.nodes {
-            version.iter().for_each(|version| groups.entry(version).or_default().push(node.as_str()));
-        }
-        let mut groups = Vec::from_iter(groups);
-        groups.sort_by_key(|(_, nodes)| std::cmp::Reverse(nodes.len()));
-        let texts = groups.iter().enumerate().map(|(index, (version, nodes))| match index {
-            0 => format!("{version} on {} nodes", nodes.len()),
-            _ => format!("{version} on {}", nodes.join(", ")),
-        });
-        escape_control_characters(&Vec::from_iter(texts).join("; ")).into()
     }
 }
 
@@ -108,7 +81,7 @@ impl fmt::Display for Report<'_> {
         let Quota { lab, tier, used_bytes, limit_bytes } = self.quota;
         writeln!(formatter, "Health    {}", self.health)?;
         writeln!(formatter, "Nodes     {} of {} reachable", self.reachable_node_count, self.node_count)?;
-        writeln!(formatter, "Versions  {}", self.format_versions())?;
+        write!(formatter, "{}", self.versions)?;
         writeln!(
             formatter,
             "Disks     {} used, {} free",

@@ -132,6 +132,11 @@ impl Survey {
         self.shard_reports.get(&shard.id).into_iter().flatten().filter(move |(member, _)| is_member(member))
     }
 
+    /// Returns the reports about every shard that the surveyed nodes hold.
+    pub fn list_all_reports(&self) -> impl Iterator<Item = &(Member, ShardStatus)> {
+        self.shard_reports.values().flatten()
+    }
+
     /// Returns the replicas that do not report a current copy of `shard`.
     pub fn list_missing_replicas(&self, shard: &Shard) -> Vec<NodeId> {
         let is_empty = shard.creation.is_none()
