@@ -28,8 +28,11 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 const WINDOW_SEGMENT_COUNT: usize = 10;
 pub(crate) const MAX_WINDOW_BYTES: usize = 128 << 10;
 const MAX_WINDOW_DATAGRAMS: usize = 32;
-/// After a resend, frames use the stream for this time per resent byte. Duplicates thus stay below 10 kB/s.
+/// After a resend, frames use the stream for this time per resent byte. Duplicates thus stay below 10 kB/s, plus a
+/// fraction of the large writes that cause them.
 const PAUSE_PER_RESENT_BYTE: Duration = Duration::from_micros(100);
+/// A write may cause one resent byte per this many of its own without a pause.
+const WRITTEN_BYTES_PER_FREE_DUPLICATE: usize = 4;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DatagramHeader {
@@ -150,7 +153,11 @@ impl Sequencer {
         let is_acknowledging = self.acknowledgement_deadline.is_some_and(|time| length > 0 || time <= now);
         let needs_resend =
             self.is_repair_due(now) || is_acknowledging || length > 0 && !self.unacknowledged.is_empty();
-        let resend = needs_resend.then(|| self.build_resend(now));
+        let resend = needs_resend.then(|| self.build_resend());
+        if let Some(resend) = &resend {
+            let byte_count = resend.frames.len().saturating_sub(length / WRITTEN_BYTES_PER_FREE_DUPLICATE);
+            self.paused_until = self.paused_until.max(now + PAUSE_PER_RESENT_BYTE * byte_count as u32);
+        }
         if needs_resend || length > 0 {
             self.sent_offset += length as u64 + u64::from(needs_resend);
             self.stream_end = self.sent_offset;
@@ -233,7 +240,7 @@ impl Sequencer {
         self.has_unreported_loss || self.is_resend_requested
     }
 
-    fn build_resend(&mut self, now: Instant) -> Resend {
+    fn build_resend(&mut self) -> Resend {
         let cause = match self.get_loss_deadline() {
             _ if self.has_unreported_loss => ResendCause::Loss,
             Some(_) => ResendCause::StoppedTimer,
@@ -241,7 +248,6 @@ impl Sequencer {
         };
         let mut frames = Vec::with_capacity(std::mem::take(&mut self.unacknowledged_bytes));
         self.unacknowledged.drain(..).for_each(|(part, _)| frames.extend_from_slice(&part));
-        self.paused_until = self.paused_until.max(now + PAUSE_PER_RESENT_BYTE * frames.len() as u32);
         (self.has_unreported_loss, self.is_resend_requested) = (false, false);
         self.acknowledgement_deadline = None;
         let offset = self.sent_offset - frames.len() as u64;

@@ -170,6 +170,15 @@ fn a_busy_sender_uses_the_stream_and_resends_little() {
 }
 
 #[test]
+fn small_frames_return_to_datagrams_at_once_after_a_much_larger_write() {
+    for (large_length, expected_count) in [(4000, 2), (2000, 1)] {
+        let mut pair = Pair::new(0);
+        [1000, large_length, 100].into_iter().for_each(|length| pair.send_frames(0, length));
+        assert_eq!(pair.datagram_count, expected_count, "after {large_length} bytes");
+    }
+}
+
+#[test]
 fn all_frames_arrive_once_and_in_order_under_loss_and_jitter() {
     for seed in 0..12_000 {
         let mut pair = Pair::new(seed);
