@@ -164,7 +164,11 @@ impl<R, I: Interceptor> Node<R, I> {
         } else {
             Wait::Input {
                 not_before: is_paced.then_some(next_iteration_at),
-                deadline: self.core.next_timeout(),
+                deadline: self
+                    .core
+                    .get_sync_deferral_end()
+                    .into_iter()
+                    .fold(self.core.next_timeout(), u64::min),
             }
         }
     }
@@ -243,8 +247,8 @@ impl<R, I: Interceptor> Node<R, I> {
     }
 
     fn start_disk_operations(&mut self) {
+        self.outputs.extend(self.core.take_write_batch().map(Output::WriteLog));
         let ledger = self.core.ledger_mut();
-        self.outputs.extend(ledger.take_write_batch().map(Output::WriteLog));
         self.outputs.extend(ledger.take_background_batch().map(Output::WriteInBackground));
         self.outputs.extend(std::iter::from_fn(|| ledger.take_disk_read()).map(Output::Read));
         // A full disk has no write to wait for, and the core rejects the commits.

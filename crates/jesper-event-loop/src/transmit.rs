@@ -32,10 +32,11 @@ impl TransmitBuilder {
 
     /// Returns `None` unless `message` is a commit.
     fn encode_commit(&mut self, message: &PeerMessage) -> Result<Option<EncodedMessage>, NetError> {
-        let PeerMessage::Shard(id, ShardMessage::Append { commit, certificate }) = message else {
+        let PeerMessage::Shard(id, ShardMessage::Append { commit, certificate, sync_delays }) = message
+        else {
             return Ok(None);
         };
-        let fields = encode(&(id, certificate));
+        let fields = encode(&(id, certificate, sync_delays));
         if !self
             .0
             .as_ref()

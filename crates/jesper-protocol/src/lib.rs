@@ -26,10 +26,11 @@ mod membership_check;
 pub mod message;
 mod owner_loads;
 mod peer_latency;
-mod receipt_cache;
+mod record_cache;
 mod reservation_table;
 mod rollback;
 mod shard;
+mod sync_schedule;
 #[cfg(test)]
 mod test_values;
 mod timer;

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use jesper_store::{MAX_ITEMS_PER_PAGE, ResumePoint, TransferPage};
 use jesper_types::{status::SuspicionReason, wire::Record, *};
 
-use crate::{distribution_message::DistributionMessage, gossip_message::GossipMessage};
+use crate::{
+    distribution_message::DistributionMessage, gossip_message::GossipMessage, sync_schedule::SyncDelays,
+};
 
 /// Commits with more bytes than this use the bulk lane.
 const BULK_COMMIT_BYTES: usize = 256 << 10;
@@ -61,6 +63,7 @@ pub enum ShardMessage {
     Append {
         commit: Arc<Commit>,
         certificate: Option<CertificateNotice>,
+        sync_delays: SyncDelays,
     },
     Receipt {
         counter: Counter,

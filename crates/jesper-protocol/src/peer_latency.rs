@@ -1,4 +1,4 @@
-//! Times replicas' receipts, and this node's own timer and disk, for metrics and `status`. No decision depends on it.
+//! Times replicas' receipts, and this node's own timer and disk, for metrics, `status` and the delays of syncs.
 //!
 //! Each peer has at most one timed commit in flight. Its samples therefore never overlap, and their sum is the
 //! time for which this node has waited for it, whatever the number of shards.
@@ -10,7 +10,10 @@ use jesper_types::{
     status::{LatencyHistogram, SlowNode},
 };
 
-use crate::{MILLISECOND, SECOND};
+use crate::{
+    MILLISECOND, SECOND,
+    sync_schedule::{ReceiptLatency, update_recent_latency},
+};
 
 /// The latency of a larger commit depends mostly on its size.
 pub(crate) const MAX_TIMED_COMMIT_BYTES: usize = 1 << 20;
@@ -42,6 +45,9 @@ pub(crate) struct PeerLatencies {
 struct NodeLatency {
     timed_commit: Option<TimedCommit>,
     min_latency: Option<u64>,
+    recent_latency: u64,
+    /// What the last commit has granted. No sample includes it.
+    sync_delay: u64,
     /// The current window, then the previous one.
     windows: [Window; 2],
     histogram: LatencyHistogram,
@@ -52,6 +58,7 @@ struct TimedCommit {
     shard: ShardId,
     sequence: u64,
     sent_at: Timestamp,
+    sync_delay: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,20 +70,35 @@ struct Window {
 
 impl PeerLatencies {
     pub fn record_commit(&mut self, replica: NodeId, shard: ShardId, sequence: u64, now: Timestamp) {
-        self.nodes.entry(replica).or_default().timed_commit.get_or_insert(TimedCommit {
+        let node = self.nodes.entry(replica).or_default();
+        node.timed_commit.get_or_insert(TimedCommit {
             shard,
             sequence,
             sent_at: now,
+            sync_delay: node.sync_delay,
         });
+    }
+
+    /// Call it before [`Self::record_commit`].
+    pub fn record_sync_delay(&mut self, replica: &NodeId, sync_delay: u64) {
+        if let Some(node) = self.nodes.get_mut(replica) {
+            node.sync_delay = sync_delay;
+        }
+    }
+
+    pub fn get_receipt_latency(&self, replica: &NodeId) -> Option<ReceiptLatency> {
+        let node = self.nodes.get(replica)?;
+        Some(ReceiptLatency { minimum: node.min_latency?, recent: node.recent_latency })
     }
 
     pub fn record_receipt(&mut self, replica: NodeId, shard: ShardId, sequence: u64, now: Timestamp) {
         let Some(node) = self.nodes.get_mut(&replica) else { return };
         let commit = node.timed_commit.take_if(|commit| commit.sequence <= sequence && commit.shard == shard);
         let has_stalled = self.ticked_at.is_some_and(|time| now.abs_diff(time) > ALWAYS_SLOW_LATENCY);
-        if let Some(latency) =
-            commit.and_then(|commit| now.checked_sub(commit.sent_at)).filter(|_| !has_stalled)
-        {
+        let measure_latency =
+            |commit: TimedCommit| Some(now.checked_sub(commit.sent_at)?.saturating_sub(commit.sync_delay));
+        if let Some(latency) = commit.and_then(measure_latency).filter(|_| !has_stalled) {
+            node.recent_latency = update_recent_latency(node.recent_latency, latency);
             let min_latency = *node.min_latency.insert(latency.min(node.min_latency.unwrap_or(latency)));
             let is_slow = latency > ALWAYS_SLOW_LATENCY.min(2 * min_latency + SLOW_MARGIN);
             node.histogram.add_sample(latency);

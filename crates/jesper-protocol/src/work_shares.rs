@@ -62,6 +62,10 @@ impl WorkShares {
         self.protocol_total_us += work_us;
     }
 
+    pub fn add_cached_record(&mut self, value_size: u32) {
+        self.add_work(1 + u64::from(value_size) / ENCODED_BYTES_PER_US);
+    }
+
     /// Charges for a message whose size depends on the node's state. The ledger measures those with records.
     pub fn add_message(&mut self, message: &PeerMessage) {
         if matches!(message, PeerMessage::Gossip(_) | PeerMessage::Lineage(_)) {

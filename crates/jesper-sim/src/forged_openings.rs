@@ -62,8 +62,11 @@ impl Simulation {
             self.trace_event(|| {
                 format!("fault ForgedOpening {:?} {:?} of {id:?}", commit.head.kind, commit.head.counter)
             });
-            let mut messages =
-                address_to_replicas(ShardMessage::Append { commit: commit.clone(), certificate: None });
+            let mut messages = address_to_replicas(ShardMessage::Append {
+                commit: commit.clone(),
+                certificate: None,
+                sync_delays: Default::default(),
+            });
             messages.retain(|_| self.rng.random_bool(0.8));
             for _ in 0..FETCH_ATTEMPT_COUNT {
                 let requests = exchange_messages(self, messages)?.into_iter();

@@ -160,8 +160,10 @@ impl Simulation {
     /// Sends `commit` to node `index` on the connection of its signer.
     pub fn send_as_writer(&mut self, index: usize, commit: Arc<Commit>) {
         let signer = self.node_indexes[&commit.head.signer.node];
-        let message =
-            PeerMessage::Shard(commit.head.shard, ShardMessage::Append { commit, certificate: None });
+        let message = PeerMessage::Shard(
+            commit.head.shard,
+            ShardMessage::Append { commit, certificate: None, sync_delays: Default::default() },
+        );
         self.send_peer_message(signer, index, message);
     }
 

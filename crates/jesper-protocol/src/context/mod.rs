@@ -31,7 +31,8 @@ use crate::{
     machine_load::MachineMonitor,
     membership_check::MembershipCheck,
     message::{PeerMessage, ShardMessage},
-    receipt_cache::ReceiptCache,
+    record_cache::RecordCache,
+    sync_schedule::SyncSchedule,
     timer,
     unlogged_heads::UnloggedHeads,
     writer_assignments::WriterAssignments,
@@ -55,7 +56,7 @@ pub(crate) struct Context {
     /// Where lineages and certified sizes are kept instead of memory.
     pub spill_directory: Option<PathBuf>,
     pub ledger: Ledger,
-    pub receipt_cache: ReceiptCache,
+    pub record_cache: RecordCache,
     pub unlogged_heads: UnloggedHeads,
     pub lease: Lease,
     pub has_unreadable_file: bool,
@@ -67,6 +68,7 @@ pub(crate) struct Context {
     pub machine: MachineMonitor,
     pub writer_assignments: WriterAssignments,
     pub commit_clock: CommitClock,
+    pub sync_schedule: SyncSchedule,
     pub is_stopping: bool,
     pub outbox: Outbox,
     pub peers: PeerHealth,
@@ -103,13 +105,14 @@ impl Context {
             membership,
             membership_check: MembershipCheck::default(),
             ledger,
-            receipt_cache: ReceiptCache::default(),
+            record_cache: RecordCache::default(),
             counters: Counters::default(),
             new_successions: Vec::new(),
             cpu_percent: 0,
             machine: MachineMonitor::new(now),
             writer_assignments: WriterAssignments::default(),
             commit_clock: CommitClock::default(),
+            sync_schedule: SyncSchedule::default(),
             is_stopping: false,
         }
     }
@@ -150,7 +153,14 @@ impl Context {
         self.send_message(to, PeerMessage::Shard(shard, message));
     }
 
-    pub fn sign_when_durable(&mut self, statement: Statement, rule: fault_injection::Rule) {
+    /// The sync may be deferred until `sync_due_at`.
+    pub fn sign_when_durable(
+        &mut self,
+        statement: Statement,
+        sync_due_at: Timestamp,
+        rule: fault_injection::Rule,
+    ) {
+        self.sync_schedule.record_statement(self.ledger.appended_position(), sync_due_at);
         let position = if fault_injection::is_enforced(rule) { self.ledger.appended_position() } else { 0 };
         self.outbox.statements.push_back((position, statement));
     }

@@ -104,7 +104,11 @@ impl Core {
                 };
                 return Some(PeerMessage::Shard(
                     shard,
-                    ShardMessage::Append { commit: commit.into(), certificate },
+                    ShardMessage::Append {
+                        commit: commit.into(),
+                        certificate,
+                        sync_delays: Default::default(),
+                    },
                 ));
             }
             _ if message.is_reply() => held_writes.sender.handle_reply(now, from, &message),
@@ -151,7 +155,10 @@ impl Core {
         match &output {
             _ if !held_writes.has_writes() => {}
             Output::Reply(token, _) => held_writes.record_reply(*token),
-            Output::Send(node, PeerMessage::Shard(shard, ShardMessage::Append { commit, certificate })) => {
+            Output::Send(
+                node,
+                PeerMessage::Shard(shard, ShardMessage::Append { commit, certificate, .. }),
+            ) => {
                 if let Some((commit, references)) = held_writes.remove_values(*node, commit) {
                     let (shard, commit, certificate) = (*shard, Arc::new(commit), certificate.clone());
                     let message = DistributionMessage::Append { shard, commit, certificate, references };

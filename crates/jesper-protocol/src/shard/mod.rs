@@ -46,6 +46,7 @@ mod retries;
 mod role;
 mod seal_plans;
 mod surplus_index;
+mod sync_delays;
 mod term_opening;
 mod unfinished_replays;
 mod validation;
@@ -167,7 +168,8 @@ impl LocalShard {
             self.index_use.used_at = context.now;
         }
         match message {
-            ShardMessage::Append { commit, certificate } if is_from_owner => {
+            ShardMessage::Append { commit, certificate, sync_delays } if is_from_owner => {
+                self.accept_sync_delay(context, sync_delays);
                 if let Some(notice) = certificate {
                     self.handle_certificate_notice(context, from, notice);
                 }

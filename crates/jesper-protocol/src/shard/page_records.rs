@@ -96,7 +96,9 @@ fn read_entries(
     let ledger = &context.ledger;
     let (mut reader, mut byte_count) = (ledger.create_page_reader(locations.len()), 0);
     // A recount reads old receipts, which would fill the cache.
-    let mut cache = request.query.changed_since.map(|_| &mut context.receipt_cache);
+    let is_recount = request.query.range.start.starts_with(RECEIPTS_NAMESPACE.as_bytes());
+    let uses_cache = request.query.changed_since.is_some() || locations.len() > 1 && !is_recount;
+    let mut cache = uses_cache.then_some(&mut context.record_cache);
     let mut records = Vec::<Record>::with_capacity(locations.len());
     let mut has_values = request.content == Content::Values;
     let mut deferral = None;
@@ -104,6 +106,7 @@ fn read_entries(
         let record = if !has_values || byte_count >= MAX_PAGE_VALUE_BYTES {
             ledger.read_record(location).map(|stored| Record { header: stored.header, value: None })
         } else if let Some(record) = cache.as_ref().and_then(|cache| cache.get_record(location)) {
+            context.budgets.work_shares.add_cached_record(record.header.value_size);
             Ok(record.clone())
         } else {
             match reader.read_with_value(location) {

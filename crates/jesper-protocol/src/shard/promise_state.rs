@@ -100,7 +100,11 @@ impl LocalShard {
             earlier_terms: self.promise_state.earlier.clone(),
             branch: self.forks.list_branch_hashes(self.get_log(context)),
         };
-        context.sign_when_durable(Statement::Promise(Box::new(promise)), Rule::FsyncBeforePromise);
+        context.sign_when_durable(
+            Statement::Promise(Box::new(promise)),
+            context.now,
+            Rule::FsyncBeforePromise,
+        );
     }
 
     fn admits_candidate(&self, context: &Context, candidate: &Member) -> bool {

@@ -41,6 +41,8 @@ pub(super) struct Tail {
     pub requested_sequence: u64,
     /// Whether a read needed the latest commit, so that one will probably need the next commit's certificate.
     pub has_hot_reads: bool,
+    /// Until when the sync of the next receipt may be deferred.
+    pub sync_due_at: Timestamp,
     /// The last commit that opens a term or removes values. It settles without waiting for [`SETTLE_INTERVAL`].
     urgent_sequence: Option<u64>,
     settled_at: Timestamp,
@@ -215,6 +217,7 @@ impl LocalShard {
         self.raise_promise(context, signer, counter.term);
         context.sign_when_durable(
             Statement::Receipt { shard: self.shard.id, counter, head_hash },
+            std::mem::take(&mut self.tail.sync_due_at),
             Rule::FsyncBeforeReceipt,
         );
     }

@@ -199,6 +199,7 @@ impl LocalShard {
         let commit = Arc::new(Commit { head: Signed { payload: staged.head.clone(), signature }, body });
         let sequence = commit.head.counter.sequence;
         let batch = context.ledger.append_staged(staged, &commit);
+        let sync_delays = self.grant_sync_delays(context, is_in_tick);
         self.receipt_last_head(context);
         let required_count = match &commit.body {
             CommitBody::Seal(Seal { forced: Some(forced), .. }) => {
@@ -210,7 +211,7 @@ impl LocalShard {
         let writer = self.role.as_writer_mut().expect("a staged commit is published before any other input");
         let certificate = writer.pipeline.take_unsent_certificate();
         let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
-        let message = ShardMessage::Append { commit: commit.clone(), certificate };
+        let message = ShardMessage::Append { commit: commit.clone(), certificate, sync_delays };
         writer.pipeline.push_commit(PendingCommit {
             commit,
             head_hash,

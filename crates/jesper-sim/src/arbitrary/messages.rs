@@ -79,6 +79,7 @@ impl Generator<'_> {
             return ShardMessage::Append {
                 commit: self.generate_commit(),
                 certificate: self.generate_value(),
+                sync_delays: self.generate_value(),
             };
         }
         let mut message = self.generate_variant();

@@ -63,7 +63,11 @@ pub fn fork_after_split_at_long_key(simulation: &mut Simulation, roles: Roles) -
     let head = staged.head.clone();
     ledger.discard_staged(staged);
     let head = simulation.nodes[roles.writers[0]].key.sign(simulation.verifier.pool(), head);
-    let message = ShardMessage::Append { commit: Arc::new(Commit { head, body }), certificate: None };
+    let message = ShardMessage::Append {
+        commit: Arc::new(Commit { head, body }),
+        certificate: None,
+        sync_delays: Default::default(),
+    };
     roles.replicas.into_iter().for_each(|to| owner.send_message(simulation, to, message.clone()));
     simulation.run_for(20 * SECOND)?;
     let target = simulation.list_targets().swap_remove(0);

@@ -152,7 +152,11 @@ fn force_seal_with_own_keys(
         owner.send_message(
             simulation,
             to,
-            ShardMessage::Append { commit: commit.clone(), certificate: None },
+            ShardMessage::Append {
+                commit: commit.clone(),
+                certificate: None,
+                sync_delays: Default::default(),
+            },
         );
     }
     simulation.run_for(50 * MILLISECOND)?;

@@ -351,7 +351,11 @@ impl LyingWriter {
             if self.sends_pieces {
                 self.send_commit_in_pieces(simulation, to, Commit::clone(&commit))?;
             } else {
-                let message = ShardMessage::Append { commit: commit.clone(), certificate: None };
+                let message = ShardMessage::Append {
+                    commit: commit.clone(),
+                    certificate: None,
+                    sync_delays: Default::default(),
+                };
                 self.owner.send_message(simulation, to, message);
             }
         }

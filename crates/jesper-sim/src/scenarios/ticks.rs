@@ -15,6 +15,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     sync_once_per_round_trip after create_distant_sites,
     save_sequential_puts_in_one_round_trip after create_distant_sites,
     pipeline_burst_on_idle_machine after create_distant_sites,
+    share_syncs_in_writers_site after create_more_distant_sites,
 ];
 
 const ROUND_TRIP: u64 = 80 * MILLISECOND;
@@ -26,6 +27,12 @@ fn create_distant_sites(config: &mut Config) {
     create_three_sites(config);
     use_production_store(config);
     (config.network_latency, config.key_count) = (ROUND_TRIP / 2, 16);
+}
+
+/// The set-up's round trips vary down to half of the later ones, and the delay of a sync follows the shortest.
+fn create_more_distant_sites(config: &mut Config) {
+    create_distant_sites(config);
+    config.network_latency = ROUND_TRIP;
 }
 
 /// With a busy writer, each member syncs once per round trip. The timers of any node add at most two syncs a second.
@@ -101,6 +108,38 @@ fn pipeline_burst_on_idle_machine(simulation: &mut Simulation, _: Roles) -> Chec
     simulation.finish_run()
 }
 
+/// The writer and the replica in its site sync once per two ticks of an idle machine, and no certificate waits for them.
+fn share_syncs_in_writers_site(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    const TICK_INTERVAL: u64 = 32 * MILLISECOND;
+    let idle_latency = measure_idle_latency(simulation)?;
+    let mut load = Load::new(simulation, 200);
+    load.run_for(simulation, 3 * SECOND)?;
+    load.take_report(simulation)?;
+    let members = [&writers[..1], &replicas].concat();
+    let initial_counts = Vec::from_iter(members.iter().map(|&index| simulation.nodes[index].usage.fsyncs));
+    load.run_for(simulation, 4 * SECOND)?;
+    let counts = members.iter().zip(initial_counts);
+    let counts =
+        Vec::from_iter(counts.map(|(&index, initial)| simulation.nodes[index].usage.fsyncs - initial));
+    let max_count = counts.iter().max().expect("a shard has members") * 2 / 3;
+    ensure!(
+        counts[0] <= max_count && counts.iter().filter(|&&count| count <= max_count).count() == 2,
+        Robustness,
+        "the writer and the replicas synced {counts:?} times"
+    );
+    let (report, max_latency) =
+        (load.take_report(simulation)?, idle_latency + TICK_INTERVAL + 5 * MILLISECOND);
+    ensure!(
+        report.puts.get_percentile(100) <= max_latency,
+        Robustness,
+        "a put exceeded {max_latency} µs: {report}"
+    );
+    simulation.finish_run()
+}
+
 /// Returns the latency of a single put, and leaves the writer idle.
 fn measure_idle_latency(simulation: &mut Simulation) -> CheckResult<u64> {
     simulation.network.has_exact_timing = true;
@@ -109,7 +148,8 @@ fn measure_idle_latency(simulation: &mut Simulation) -> CheckResult<u64> {
         latency = simulation.measure_put()?;
         simulation.run_for(SECOND)?;
     }
-    ensure!(latency < ROUND_TRIP * 5 / 4, Robustness, "an idle writer needed {latency} µs");
+    let round_trip = 2 * simulation.config.network_latency;
+    ensure!(latency < round_trip * 5 / 4, Robustness, "an idle writer needed {latency} µs");
     Ok(latency)
 }
 

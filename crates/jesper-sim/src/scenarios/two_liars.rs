@@ -313,7 +313,11 @@ impl Liars {
     /// Returns the recipients' receipts, sorted.
     fn send_commit(&self, simulation: &mut Simulation, commit: Arc<Commit>) -> CheckResult<Vec<Receipt>> {
         for &to in &self.recipients {
-            let message = ShardMessage::Append { commit: commit.clone(), certificate: None };
+            let message = ShardMessage::Append {
+                commit: commit.clone(),
+                certificate: None,
+                sync_delays: Default::default(),
+            };
             self.owner.send_message(simulation, to, message);
         }
         simulation.run_for(20 * MILLISECOND)?;

@@ -4,6 +4,7 @@
 //! while a state machine awaits that, and otherwise when the timers of all shards are due.
 
 mod background_probes;
+mod log_syncs;
 
 use jesper_types::Timestamp;
 
@@ -92,6 +93,7 @@ impl Core {
             || context.is_stopping
             || !context.has_lease()
             || context.ledger.durable_position() < context.ledger.appended_position()
+                && self.get_sync_deferral_end().is_none()
             || context.peers.liveness.has_pending_probe()
             || context.peers.latencies.has_recent_stall(&context.me.node)
             || context.budgets.transfer.has_debt()
@@ -144,7 +146,7 @@ impl Core {
         context.budgets.transfer.handle_tick(budget);
         context.tiers.penalized_labs = self.gossip.list_penalized_labs(context);
         self.gossip.handle_tick(context);
-        context.receipt_cache.remove_expired(context.now);
+        context.record_cache.remove_expired(context.now);
         self.rollback.handle_tick(context);
         let awaited_position = context.outbox.statements.front().map(|(position, _)| *position);
         context.peers.latencies.record_awaited_position(context.me.node, awaited_position, context.now);
