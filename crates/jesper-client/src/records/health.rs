@@ -45,8 +45,8 @@ pub(super) struct NodeHealth {
     /// Until this time, the node counts as overloaded, because it refused a write for that reason.
     pub overloaded_until: AtomicU64,
     pub upload_credit: Arc<super::submit::UploadCredit>,
-    /// Each unanswered request for a chunk holds a clone.
-    pub chunk_requests: Arc<()>,
+    /// Each unanswered request for a chunk, or for a range from near replicas, holds a clone.
+    pub large_reads: Arc<()>,
 }
 
 #[derive(Default)]
@@ -86,7 +86,7 @@ pub(super) fn order_replicas(
         if is_chunk {
             // Only votes measure a round trip, so an unmeasured replica would otherwise get every chunk.
             latency = if latency == 0 { max_latency } else { latency };
-            latency += CHUNK_TRANSFER_US * Arc::strong_count(&replicas[index].chunk_requests) as u64;
+            latency += CHUNK_TRANSFER_US * Arc::strong_count(&replicas[index].large_reads) as u64;
         }
         if is_current(index) && replicas[index].is_busy.load(Relaxed) {
             latency += BUSY_PENALTY_FACTOR * quorum_latency;
@@ -278,9 +278,9 @@ mod tests {
     fn concurrent_chunks_use_every_replica_despite_a_lucky_measurement() {
         let replicas = [80_000, 240_000, 240_000, 240_000, 0].map(create_health);
         let request_chunk =
-            |random| replicas[order_replicas(&replicas, true, 0, random)[0]].chunk_requests.clone();
+            |random| replicas[order_replicas(&replicas, true, 0, random)[0]].large_reads.clone();
         let _requests = Vec::from_iter((0..58).map(request_chunk));
-        let counts = replicas.each_ref().map(|health| Arc::strong_count(&health.chunk_requests) - 1);
+        let counts = replicas.each_ref().map(|health| Arc::strong_count(&health.large_reads) - 1);
         assert_eq!(counts, [18, 10, 10, 10, 10]);
     }
 

@@ -25,8 +25,16 @@ struct Totals {
 
 /// `get_latency` takes the indexes of a replica and of the read, and a random number.
 fn run_reads(get_latency: impl Fn(usize, usize, u64) -> u64) -> Totals {
-    let (mut pool, mut totals, key) = (FakePool::new(), Totals::default(), create_key("a"));
-    let client = create_client(&pool);
+    let mut pool = FakePool::new();
+    run_client_reads(&create_client(&pool), &mut pool, get_latency)
+}
+
+fn run_client_reads(
+    client: &TestClient,
+    pool: &mut FakePool,
+    get_latency: impl Fn(usize, usize, u64) -> u64,
+) -> Totals {
+    let (mut totals, key) = (Totals::default(), create_key("a"));
     let (environment, mut connected_at) = (client.environment(), [None; REPLICA_COUNT]);
     for read_index in 0..READ_COUNT {
         let (started_at, mut responses) = (environment.get_time(), BTreeMap::new());
@@ -99,4 +107,20 @@ fn only_the_first_read_waits_for_a_connection() {
     let totals = run_reads(|_, _, _| DISTANT_US);
     assert_eq!(totals.latencies[0], FIRST_REQUEST_FACTOR * DISTANT_US);
     assert_eq!(totals.latencies[1..].iter().max(), Some(&DISTANT_US));
+}
+
+#[test]
+fn concurrent_ranges_go_to_all_near_replicas_but_to_no_distant_one() {
+    for (other_latency, expected) in [(3 * LOCAL_US, [10; REPLICA_COUNT]), (DISTANT_US, [50, 0, 0, 0, 0])] {
+        let (mut pool, range) = (FakePool::new(), KeyRange::full());
+        let client = create_client(&pool);
+        run_client_reads(&client, &mut pool, |index, _, _| if index == 0 { LOCAL_US } else { other_latency });
+        let start_read = |_| Box::pin(client.read_range(client.lab(), &range, 100, ReadOptions::default()));
+        let (mut reads, mut page_counts) = (Vec::from_iter((0..50).map(start_read)), [0; REPLICA_COUNT]);
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        while let Some((_, node, request)) = client.environment().poll_request() {
+            page_counts[pool.get_member_index(node)] += usize::from(matches!(request, Request::Read(_)));
+        }
+        assert_eq!(page_counts, expected, "other_latency {other_latency}");
+    }
 }

@@ -103,8 +103,8 @@ struct Purpose {
     /// The `min_counter` of a request for data; `None` for a vote.
     min_counter: Option<Counter>,
     state: CallState,
-    /// Counts a request for a chunk in its replica's health.
-    _chunk_request: Option<Arc<()>>,
+    /// Counts a request for a chunk or a range in its replica's health.
+    _large_read: Option<Arc<()>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -4,6 +4,8 @@
 //! succeed, and sends only what is still missing. Hedging, retries and waiting for a newer head all
 //! follow from that rule. A vote stays valid for the whole read, so a hot key cannot starve it.
 
+use std::sync::Arc;
+
 use jesper_types::{
     Counter, Member, REPLICA_COUNT,
     wire::{Freshness, ReadRequest, Request},
@@ -94,7 +96,7 @@ impl<E: Environment> Fetch<'_, E> {
             Some(limit) => Request::PageFreshness { shard, range, limit },
             _ => Request::Freshness { shard, range },
         };
-        self.send_request(request, Purpose { voter_index, min_counter: None, state, _chunk_request: None });
+        self.send_request(request, Purpose { voter_index, min_counter: None, state, _large_read: None });
     }
 
     /// More votes are needed for a quorum, or to bypass a newer commit that no replica serves in time.
@@ -158,11 +160,14 @@ impl<E: Environment> Fetch<'_, E> {
                 .vote
                 .is_none_or(|vote| prefers_reporter && self.page.is_some() && vote.counter < min_counter)
         };
+        // Latencies follow a queue too slowly: concurrent ranges would all go to one replica, and then all to the next.
+        let is_near_range = is_near && self.request.query.limit > 1;
         // An unmeasured replica can be distant or slow, and only a vote measures it.
         let rank_replica = |index: &usize| {
             let health = self.get_health(*index);
             let is_unmeasured = self.request.needs_quorum && health.round_trip.get_minimum().is_none();
-            (lacks_commit(index), health.get_failure_count(), is_unmeasured)
+            let queue_length = is_near_range.then(|| Arc::strong_count(&health.large_reads));
+            (lacks_commit(index), health.get_failure_count(), is_unmeasured, queue_length)
         };
         let Some(index) = self.order.into_iter().filter(is_available).min_by_key(rank_replica) else {
             return;
@@ -183,7 +188,8 @@ impl<E: Environment> Fetch<'_, E> {
             voter_index: index,
             min_counter: Some(min_counter),
             state: CallState::Expected,
-            _chunk_request: self.request.is_chunk().then(|| self.get_health(index).chunk_requests.clone()),
+            _large_read: (is_near_range || self.request.is_chunk())
+                .then(|| self.get_health(index).large_reads.clone()),
         };
         self.send_request(Request::Read(request), purpose);
     }
