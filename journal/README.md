@@ -15,6 +15,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [failover-stalls](failover-stalls.md) | Term numbers form eras, so only a resumption ends a fork's stop |
 | [lying-replicas](lying-replicas.md) | Sources take turns with an allowance per verified record; a slow liar costs about 1.1 s for a small index |
 | [silent-machines](silent-machines.md) | Clients share what they know of silent nodes; a simulated failover fell from about 3 s to 1.7 s |
+| [put-tail](put-tail.md) | Late puts wait for the tick and for throttled machines; ticks stay short up to 65% CPU, and busy replicas get commits in batches |
 | [writer-placement](writer-placement.md) | A lab-wide table names each group's writer; groups leave slow machines, and stay after a failover |
 | [wrong-clocks](wrong-clocks.md) | Timestamps are monotonic per key, so a write applies at most once under any clocks |
 

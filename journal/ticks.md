@@ -46,7 +46,7 @@ near groups, which matter little at this load. Every joint check passed. Each ru
 
 **The tick alone saves about 10% of the packets and of the CPU time, and 28% of the fsyncs. It costs 22 ms at the median and about 40 ms at the p99.** That is less than the prototype's gain.
 One pair on a shared machine, with 0 and 6 seals, gave 15.9 against 13.4 packets, 2,447 against 1,607 µs and 1.51 against 0.87 fsyncs, with a p99 of 174 against 192 ms.
-Whether the gain outweighs the lost slack on slow machines needs a run at full size. `MAX_INTERVALS` is the setting to change.
+Whether the gain outweighs the lost slack on slow machines needs a run at full size. It did not, so the long tick now [begins at a higher load](put-tail.md#the-tick).
 
 A limit of 80 ms ends just before the certificates arrive, so we kept 96 ms; one run cannot separate the two.
 

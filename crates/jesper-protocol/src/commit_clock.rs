@@ -1,7 +1,7 @@
 //! Decides when a node commits its small writes. All of its shards commit at one *tick*, so the node signs and syncs once,
 //! and each replica gets one packet, verifies one signature, syncs once and answers with one packet.
 //!
-//! A busy node with distant replicas has one tick in flight at a time, so batches grow with the load and an idle node
+//! A saturated node with distant replicas has one tick in flight at a time, so batches grow with the load and an idle node
 //! commits at once. The next tick follows the certificates closely, and carries them (journal/ticks.md).
 
 use std::collections::BTreeSet;
@@ -10,11 +10,11 @@ use jesper_types::{ShardId, Timestamp};
 
 use crate::{MILLISECOND, SECOND};
 
-/// The longest that a write waits for its tick, on an idle and on a busy machine. A round trip of 80 ms and a grace period
+/// The longest that a write waits for its tick, with spare CPU time and on a saturated machine. A round trip of 80 ms and a grace period
 /// fit in the second.
 const MAX_INTERVALS: [u64; 2] = [32 * MILLISECOND, 96 * MILLISECOND];
-/// The machine's CPU utilizations at which the two apply.
-const CPU_PERCENTS: [u8; 2] = [10, 30];
+/// The machine's CPU utilizations at which the two apply. Longer ticks save CPU time, which only a busy machine lacks.
+const CPU_PERCENTS: [u8; 2] = [65, 100];
 /// Below this latency, the members' CPU time is much of it. Three ticks in flight then keep them all working.
 const MIN_DISTANT_LATENCY: u64 = 24 * MILLISECOND;
 const NEAR_TICKS_IN_FLIGHT: u64 = 3;
@@ -138,7 +138,7 @@ mod tests {
 
     /// Returns the clock of a busy machine, whose tick at [`START_TIME`] has two commits in flight.
     fn create_busy_clock() -> CommitClock {
-        let mut clock = CommitClock { cpu_percent: 50, ..CommitClock::default() };
+        let mut clock = CommitClock { cpu_percent: 100, ..CommitClock::default() };
         clock.record_certificate(0, ShardId::default(), LATENCY);
         (0..2).for_each(|group| clock.record_tick_commit(group, START_TIME));
         clock
@@ -169,11 +169,11 @@ mod tests {
     }
 
     #[test]
-    fn idle_machine_has_several_ticks_in_flight() {
-        let intervals = [0, 10, 20, 30, 100].map(|cpu_percent| {
+    fn machine_with_spare_cpu_time_has_several_ticks_in_flight() {
+        let intervals = [0, 65, 80, 90, 100].map(|cpu_percent| {
             CommitClock { cpu_percent, ..create_busy_clock() }.get_tick_time(START_TIME + 1) - START_TIME
         });
-        assert_eq!(intervals.map(|interval| interval / MILLISECOND), [32, 32, 64, 96, 96]);
+        assert_eq!(intervals.map(|interval| interval / MILLISECOND), [32, 32, 59, 77, 96]);
     }
 
     #[test]

@@ -7,6 +7,14 @@ use crate::{MILLISECOND, SECOND, message::MachineLoad, timer::has_elapsed};
 
 /// A machine is slow from this expected delay on. A write waits for its writer's machine about four times.
 pub(crate) const SLOW_DELAY: u64 = 8 * MILLISECOND;
+/// A commit waits for a replica's machine half as often as for its writer's.
+const SLOW_REPLICA_DELAY: u64 = 2 * SLOW_DELAY;
+/// A single stall has faded by then.
+const MIN_SLOW_REPLICA_DURATION: u64 = 5 * SECOND;
+/// A machine becomes busy at the first of these CPU utilizations. Being spared lowers that, so it stays busy until it has
+/// been below the second for [`BUSY_HOLD_TIME`].
+const BUSY_CPU_PERCENTS: [u8; 2] = [78, 68];
+const BUSY_HOLD_TIME: u64 = 10 * SECOND;
 /// The queueing delay at a CPU utilization of 50%.
 const SERVICE_TIME: f64 = 1500.0;
 /// A higher utilization says no more about the length of the queue.
@@ -33,6 +41,7 @@ pub(crate) struct MachineMonitor {
     is_slow: bool,
     /// When `is_slow` last changed.
     changed_at: Timestamp,
+    busy_until: Timestamp,
 }
 
 impl MachineMonitor {
@@ -46,6 +55,7 @@ impl MachineMonitor {
             ticked_at: now,
             is_slow: false,
             changed_at: now,
+            busy_until: 0,
         }
     }
 
@@ -59,6 +69,14 @@ impl MachineMonitor {
         if std::mem::replace(&mut self.is_slow, is_slow) != is_slow {
             self.changed_at = now;
         }
+        if is_slow || cpu_percent >= BUSY_CPU_PERCENTS[usize::from(self.is_busy())] {
+            self.busy_until = now + BUSY_HOLD_TIME;
+        }
+    }
+
+    /// Returns whether clients and writers should prefer this node's fellow replicas.
+    pub fn is_busy(&self) -> bool {
+        self.ticked_at < self.busy_until
     }
 
     pub fn get_slow_since(&self) -> Option<Timestamp> {
@@ -72,8 +90,18 @@ impl MachineMonitor {
 
     /// Returns the load with the higher of the two, which decides whether this node gets work.
     pub fn get_reported_load(&self) -> Option<MachineLoad> {
+        let load = self.build_load(self.cpu_percent.max(self.mean_cpu_percent as u8));
+        let is_slow_replica = load.estimate_delay(0.0) >= SLOW_REPLICA_DELAY;
         has_elapsed(self.ticked_at, self.started_at, MIN_UPTIME)
-            .then(|| self.build_load(self.cpu_percent.max(self.mean_cpu_percent as u8)))
+            .then_some(MachineLoad { is_slow_replica, ..load })
+    }
+
+    /// Returns the load for writers that have not asked. They have noticed no delay, so only a lasting one counts.
+    pub fn get_unsolicited_load(&self) -> Option<MachineLoad> {
+        let is_lasting = |since| has_elapsed(self.ticked_at, since, MIN_SLOW_REPLICA_DURATION);
+        let is_slow_replica = self.get_slow_since().is_some_and(is_lasting)
+            && self.get_lasting_load().estimate_delay(0.0) >= SLOW_REPLICA_DELAY;
+        self.get_reported_load().map(|load| MachineLoad { is_slow_replica, ..load })
     }
 
     fn build_load(&self, cpu_percent: u8) -> MachineLoad {
@@ -82,6 +110,8 @@ impl MachineMonitor {
             core_count: self.core_count,
             wake_delay: self.wake_delay.try_into().unwrap_or(u32::MAX),
             healthy_duration: if self.is_slow { 0 } else { self.ticked_at.abs_diff(self.changed_at) },
+            is_busy: self.is_busy(),
+            is_slow_replica: false,
         }
     }
 }
@@ -116,6 +146,20 @@ mod tests {
             (1..=10 * seconds).for_each(|tick| monitor.handle_tick(tick * SECOND / 10, cpu_percent));
             let is_slow = monitor.get_slow_since().is_some();
             assert_eq!(is_slow, expected, "{cpu_percent}% and {wake_delay_ms} ms for {seconds} s");
+        }
+    }
+
+    #[test]
+    fn machine_stays_busy_until_its_utilization_has_fallen_well_below_the_threshold() {
+        let (mut monitor, mut now) = (MachineMonitor::new(0), 0);
+        for (cpu_percent, seconds, expected) in
+            [(75, 30, false), (80, 1, true), (70, 30, true), (65, 9, true), (65, 1, false), (75, 30, false)]
+        {
+            for _ in 0..seconds {
+                now += SECOND;
+                monitor.handle_tick(now, cpu_percent);
+            }
+            assert_eq!(monitor.is_busy(), expected, "{cpu_percent}% for {seconds} s");
         }
     }
 

@@ -160,6 +160,10 @@ pub struct MachineLoad {
     pub wake_delay: u32,
     /// The microseconds since the machine was last slow, or since the process started.
     pub healthy_duration: u64,
+    /// Whether the node asks to be spared work that other replicas can do.
+    pub is_busy: bool,
+    /// Whether a group with three such replicas should move one.
+    pub is_slow_replica: bool,
 }
 
 /// Names the writer of one replica group of the sender's lab. Of two for one group, the greater applies.

@@ -85,14 +85,24 @@ impl WriterAssignments {
 
     /// Returns the cores that recent changes add to the nodes for which `is_on_machine` holds, beyond its measured load.
     pub fn estimate_added_cores(&self, now: Timestamp, is_on_machine: impl Fn(&NodeId) -> bool) -> f64 {
-        let recent = self.entries.values().filter(|entry| !has_elapsed(now, entry.changed_at, SETTLING_TIME));
         let estimate_change = |Entry { assignment, changed_at, .. }: &Entry| {
             let sign =
                 f64::from(is_on_machine(&assignment.writer)) - f64::from(is_on_machine(&assignment.previous));
             let unmeasured_share = 1.0 - now.abs_diff(*changed_at) as f64 / SETTLING_TIME as f64;
             sign * unmeasured_share * estimate_writer_cores(assignment.update_rate)
         };
-        recent.map(estimate_change).sum()
+        self.list_unsettled_entries(now).map(estimate_change).sum()
+    }
+
+    /// Returns whether such a recent change concerns a node for which `is_on_machine` holds.
+    pub fn has_unsettled_change(&self, now: Timestamp, is_on_machine: impl Fn(&NodeId) -> bool) -> bool {
+        self.list_unsettled_entries(now).any(|Entry { assignment, .. }| {
+            is_on_machine(&assignment.writer) || is_on_machine(&assignment.previous)
+        })
+    }
+
+    fn list_unsettled_entries(&self, now: Timestamp) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(move |entry| !has_elapsed(now, entry.changed_at, SETTLING_TIME))
     }
 }
 
@@ -243,5 +253,10 @@ mod tests {
         let cores = estimate_writer_cores(assignment.update_rate);
         assert_eq!([estimate(0, assignment.writer), estimate(0, assignment.previous)], [cores, -cores]);
         assert_eq!(estimate(SETTLING_TIME, assignment.writer), 0.0);
+        for node in [assignment.writer, assignment.previous] {
+            let is_unsettled = |now| table.has_unsettled_change(now, |other| *other == node);
+            assert_eq!([SETTLING_TIME - 1, SETTLING_TIME].map(is_unsettled), [true, false]);
+        }
+        assert!(!table.has_unsettled_change(0, |_| false));
     }
 }

@@ -99,15 +99,17 @@ impl Balancer {
             self.read_load.finish_period(context, shards, period_duration);
         }
         self.peer_loads.0.retain(|_, (_, time)| !context.has_elapsed(*time, LOAD_LIFETIME));
+        context.outbox.deferred.busy_nodes = self.peer_loads.list_busy_nodes();
         if self.writers.is_due(context) {
             self.writers.balance_groups(context, list_written_groups(context, shards), &self.peer_loads);
         }
-        if self.slow_replicas.is_due(context, &self.peer_loads) {
+        if self.slow_replicas.poll_review(context) {
             let groups = list_written_groups(context, shards);
             self.slow_replicas.move_replicas(context, shards, &groups, &self.peer_loads);
         }
         for node in self.slow_replicas.poll_notices(context, shards) {
-            context.send_message(node, PeerMessage::Pong(self.get_load(context)));
+            let load = NodeLoad { machine: context.machine.get_unsolicited_load(), ..self.get_load(context) };
+            context.send_message(node, PeerMessage::Pong(load));
         }
     }
 
@@ -125,6 +127,7 @@ impl Balancer {
 
     pub fn handle_load(&mut self, context: &mut Context, shards: &Shards, from: NodeId, load: NodeLoad) {
         self.peer_loads.0.extend(load.machine.map(|machine| (from, (machine, context.now))));
+        self.slow_replicas.handle_load(context.now, from, load.machine);
         self.bytes.handle_load(context, shards, from, load.replica_bytes);
         context.compare_assignments(from, load.assignment_hash);
     }
@@ -144,8 +147,9 @@ impl Balancer {
 }
 
 impl PeerLoads {
-    fn count_nodes(&self) -> usize {
-        self.0.len()
+    fn list_busy_nodes(&self) -> BTreeMap<NodeId, u64> {
+        let busy = self.0.iter().filter(|(_, (load, _))| load.is_busy);
+        busy.map(|(node, (load, _))| (*node, load.estimate_delay(0.0))).collect()
     }
 
     fn get_load(&self, node: &NodeId) -> Option<MachineLoad> {

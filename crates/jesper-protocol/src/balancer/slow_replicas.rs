@@ -1,19 +1,20 @@
 //! Moves a replica to the other candidate node of its lab while a group has no quorum without a slow machine.
-//! A replica on such a machine tells its writers unasked, so a healthy pool sends nothing (journal/writer-placement.md).
+//! A replica on a busy machine tells its writers unasked, so a healthy pool sends nothing (journal/writer-placement.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::{NodeId, QUORUM_SIZE, REPLICA_COUNT, Timestamp};
 
-use super::{PeerLoads, Shards, WrittenGroup};
-use crate::{SECOND, context::Context, machine_load::SLOW_DELAY, message::PeerMessage};
+use super::{LOAD_LIFETIME, PeerLoads, Shards, WrittenGroup};
+use crate::{
+    SECOND,
+    context::Context,
+    machine_load::SLOW_DELAY,
+    message::{MachineLoad, PeerMessage},
+};
 
-/// A commit waits for a replica's machine half as often as for its writer's.
-const SLOW_REPLICA_DELAY: u64 = 2 * SLOW_DELAY;
 /// With this many slow replicas, every certificate needs one of them. One lying lab can therefore cause no move.
 const MIN_SLOW_REPLICA_COUNT: usize = REPLICA_COUNT + 2 - QUORUM_SIZE;
-/// A single stall has faded by then.
-const MIN_SLOW_DURATION: u64 = 5 * SECOND;
 const NOTICE_INTERVAL: u64 = 2 * SECOND;
 /// A writer that has sent nothing for this long has no use for a notice.
 const MAX_WRITER_SILENCE: u64 = 10 * SECOND;
@@ -24,6 +25,8 @@ const MAX_SEARCH_DOUBLINGS: u32 = 4;
 #[derive(Default)]
 pub(super) struct SlowReplicas {
     notified_at: Timestamp,
+    /// When each node has last reported that it is too slow for a replica.
+    slow_nodes: BTreeMap<NodeId, Timestamp>,
     /// The groups of this writer that depend on a slow replica.
     slow_groups: BTreeMap<u64, SlowGroup>,
 }
@@ -35,12 +38,9 @@ struct SlowGroup {
 }
 
 impl SlowReplicas {
-    /// Returns the writers that must be told now that this replica is slow.
+    /// Returns the writers that must be told now that this replica is busy.
     pub fn poll_notices(&mut self, context: &Context, shards: &Shards) -> BTreeSet<NodeId> {
-        if context.machine.get_slow_since().is_none_or(|since| !context.has_elapsed(since, MIN_SLOW_DURATION))
-            || context.machine.get_lasting_load().estimate_delay(0.0) < SLOW_REPLICA_DELAY
-            || !context.poll_interval(&mut self.notified_at, NOTICE_INTERVAL)
-        {
+        if !context.machine.is_busy() || !context.poll_interval(&mut self.notified_at, NOTICE_INTERVAL) {
             return BTreeSet::new();
         }
         let held = shards.iter().filter(|(_, local)| local.get_replica_index(context).is_some());
@@ -55,10 +55,15 @@ impl SlowReplicas {
         writers.filter(is_active).collect()
     }
 
+    pub fn handle_load(&mut self, now: Timestamp, from: NodeId, load: Option<MachineLoad>) {
+        self.slow_nodes.extend(load.filter(|load| load.is_slow_replica).map(|_| (from, now)));
+    }
+
     /// Returns whether [`Self::move_replicas`] may have anything to do. A slow writer moves itself first.
-    pub fn is_due(&self, context: &Context, loads: &PeerLoads) -> bool {
+    pub fn poll_review(&mut self, context: &Context) -> bool {
+        self.slow_nodes.retain(|_, time| !context.has_elapsed(*time, LOAD_LIFETIME));
         context.machine.get_slow_since().is_none()
-            && (loads.count_nodes() >= MIN_SLOW_REPLICA_COUNT || !self.slow_groups.is_empty())
+            && (self.slow_nodes.len() >= MIN_SLOW_REPLICA_COUNT || !self.slow_groups.is_empty())
     }
 
     pub fn move_replicas(
@@ -71,9 +76,7 @@ impl SlowReplicas {
         let mut previous = std::mem::take(&mut self.slow_groups);
         for group in groups.iter().filter(|group| group.has_recent_writes) {
             let mut slow_nodes = Vec::from_iter(group.descriptor.replicas.map(|replica| replica.node));
-            slow_nodes.retain(|node| {
-                loads.get_load(node).is_some_and(|load| load.estimate_delay(0.0) >= SLOW_REPLICA_DELAY)
-            });
+            slow_nodes.retain(|node| self.slow_nodes.contains_key(node));
             if slow_nodes.len() >= MIN_SLOW_REPLICA_COUNT {
                 let id = group.descriptor.slot.id;
                 let mut state = previous.remove(&id).unwrap_or(SlowGroup {

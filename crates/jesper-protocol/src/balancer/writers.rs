@@ -21,6 +21,8 @@ const SEVERE_DELAY: u64 = 4 * SLOW_DELAY;
 const MILD_DEPARTURE_FACTOR: u64 = 15;
 /// A group moves only if that divides its expected delay by this factor, so none moves among equally busy machines.
 const MIN_SPEEDUP: u64 = 2;
+/// A group makes no other machine slow, unless this one wakes late by this multiple of that machine's delay.
+const MIN_SPEEDUP_FOR_SLOW_TARGET: u64 = 4;
 const MAX_SEARCHED_HOSTS: usize = 6;
 /// Each search that finds no better machine doubles the interval, because a saturated lab must not get further load.
 const MIN_SEARCH_INTERVAL: u64 = 800 * MILLISECOND;
@@ -93,7 +95,9 @@ impl WriterBalancer {
         movable.sort_by_key(|group| std::cmp::Reverse(group.update_rate));
         let is_lasting = context.has_elapsed(slow_since, MIN_SLOW_DURATION);
         movable.retain(|group| {
-            let target = self.select_target(context, group, loads).filter(|_| is_lasting);
+            // One move may be enough for a mild delay, and its copy of the index adds to that delay at first.
+            let is_due = is_lasting && (is_severe || !has_unsettled_change(context));
+            let target = self.select_target(context, group, loads).filter(|_| is_due);
             if let Some(node) = target {
                 tracing::info!(
                     group = group.descriptor.slot.id,
@@ -117,11 +121,13 @@ impl WriterBalancer {
 
     fn select_target(&self, context: &Context, group: &WrittenGroup, loads: &PeerLoads) -> Option<NodeId> {
         let own_delay = estimate_delay(context, &context.me.node, context.machine.get_lasting_load(), 0);
+        let max_delay = (own_delay / MIN_SPEEDUP)
+            .min(SLOW_DELAY.max(context.machine.wake_delay / MIN_SPEEDUP_FOR_SLOW_TARGET));
         let candidates = self.targets.iter().filter_map(|node| {
             let load = loads.get_recent_load(context, node)?;
             let delay = estimate_delay(context, node, load, group.update_rate);
             let has_been_slow = load.healthy_duration < MIN_TARGET_HEALTHY_DURATION;
-            (own_delay >= SLOW_DELAY.max(MIN_SPEEDUP * delay)).then_some((has_been_slow, delay, *node))
+            (own_delay >= SLOW_DELAY && delay <= max_delay).then_some((has_been_slow, delay, *node))
         });
         candidates.min().map(|(_, _, node)| node)
     }
@@ -162,6 +168,11 @@ fn estimate_delay(context: &Context, node: &NodeId, load: MachineLoad, update_ra
     let added_cores =
         context.writer_assignments.estimate_added_cores(context.now, |other| context.get_host(other) == host);
     load.estimate_delay(added_cores + estimate_writer_cores(update_rate))
+}
+
+/// Returns whether a group has left or reached this machine so recently that its load does not show that yet.
+fn has_unsettled_change(context: &Context) -> bool {
+    context.writer_assignments.has_unsettled_change(context.now, |node| context.is_on_same_host(node))
 }
 
 /// Returns one node on each of a few other machines. The first in failover order is the likeliest to have the index.

@@ -1,9 +1,12 @@
 //! The effects that the state machines have produced and the core has not yet handed on.
 
+mod deferred_commits;
+
 use std::collections::VecDeque;
 
 use jesper_types::{Counter, Hash, NodeId, Promise, ShardId, wire::Response};
 
+use self::deferred_commits::DeferredCommits;
 use crate::message::PeerMessage;
 
 /// An effect that the driver performs.
@@ -22,6 +25,7 @@ pub(crate) enum Statement {
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub outputs: VecDeque<Output>,
+    pub deferred: DeferredCommits,
     /// Statements with the ledger position that each one waits for.
     pub statements: VecDeque<(u64, Statement)>,
 }

@@ -158,6 +158,7 @@ impl Core {
         // The writer's own receipts may have completed certificates.
         self.certify_commits();
         self.for_each_dirty(|local, context| local.send_awaited_certificate(context));
+        self.context.outbox.release_due_batches(now);
         self.schedule_tick();
         self.schedule_dirty_shards();
         self.context.budgets.work_shares.finish_flush(&self.context.ledger);
@@ -167,6 +168,7 @@ impl Core {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
+        self.context.outbox.release_preceding_batch();
         if let Output::Send(to, _) = self.context.outbox.outputs.front()?
             && self.context.peers.disk_stalls.poll_notice(*to)
         {
@@ -190,6 +192,7 @@ impl Core {
         .then_some(self.context.now + CONTINUATION_DELAY)
         .into_iter()
         .chain(self.shard_deadline)
+        .chain(self.context.outbox.deferred.get_deadline())
         .chain(self.large_values.get_deadline(self.context.now))
         .chain(self.get_forwarding_deadline())
         .fold(self.timers.get_deadline(), u64::min)

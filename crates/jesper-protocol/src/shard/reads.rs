@@ -30,8 +30,6 @@ const READ_TIMEOUT: u64 = SECOND;
 const DISK_TIMEOUT: u64 = 8 * SECOND;
 /// A read that needs the disk is refused while its lab has this many disk reads queued.
 const MAX_QUEUED_DISK_READS: usize = 2 * MAX_PAGE_ENTRIES as usize;
-/// From this CPU utilization on, a replica asks clients to prefer the other four.
-const SATURATED_CPU_PERCENT: u8 = 80;
 
 /// The reads that wait for a certificate, for their lab's work share, for the disk, or for their next step.
 #[derive(Default)]
@@ -136,7 +134,7 @@ impl LocalShard {
             incarnation: context.me.incarnation,
             counter: counter.max(min_counter),
             promised_term: self.promise_state.term().max(min_term),
-            is_busy: context.cpu_percent >= SATURATED_CPU_PERCENT,
+            is_busy: context.machine.is_busy(),
         })
     }
 

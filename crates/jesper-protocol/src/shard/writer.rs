@@ -22,7 +22,7 @@ use super::{
 use crate::{
     MILLISECOND,
     context::Context,
-    message::{CertificateNotice, ShardMessage},
+    message::{CertificateNotice, PeerMessage, ShardMessage},
     peer_latency::MAX_TIMED_COMMIT_BYTES,
     work_shares::CONTINUATION_DELAY,
 };
@@ -142,7 +142,25 @@ impl LocalShard {
         if let Some(notice) =
             self.role.as_writer_mut().and_then(|writer| writer.pipeline.take_unsent_certificate())
         {
-            self.send_to_peers(context, &ShardMessage::Certificate(notice));
+            let deferred = context.select_deferred_replica(self.descriptor());
+            self.send_to_replicas(context, &ShardMessage::Certificate(notice), deferred, 0);
+        }
+    }
+
+    /// `byte_count` is the size of the commit in `message`.
+    fn send_to_replicas(
+        &self,
+        context: &mut Context,
+        message: &ShardMessage,
+        deferred: Option<NodeId>,
+        byte_count: usize,
+    ) {
+        for replica in &self.descriptor().replicas {
+            let message = PeerMessage::Shard(self.shard.id, message.clone());
+            match deferred == Some(replica.node) {
+                true => context.defer_message(replica.node, message, byte_count),
+                false => context.send_message(replica.node, message),
+            }
         }
     }
 
@@ -208,6 +226,7 @@ impl LocalShard {
             _ => get_required_receipt_count(),
         };
         let learners = self.list_learners();
+        let deferred = context.select_deferred_replica(self.descriptor()).filter(|_| is_in_tick);
         let writer = self.role.as_writer_mut().expect("a staged commit is published before any other input");
         let certificate = writer.pipeline.take_unsent_certificate();
         let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
@@ -228,10 +247,12 @@ impl LocalShard {
         context.budgets.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
         context.budgets.unsynced_commits.record_commit(context.ledger.appended_position(), byte_count);
         context.counters.signed_commits += 1;
-        for replica in self.descriptor().replicas.iter().filter(|_| byte_count < MAX_TIMED_COMMIT_BYTES) {
-            context.peers.latencies.record_commit(replica.node, self.shard.id, sequence, context.now);
+        for replica in &self.descriptor().replicas {
+            if byte_count < MAX_TIMED_COMMIT_BYTES && deferred != Some(replica.node) {
+                context.peers.latencies.record_commit(replica.node, self.shard.id, sequence, context.now);
+            }
         }
-        self.send_to_peers(context, &message);
+        self.send_to_replicas(context, &message, deferred, byte_count);
         for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
             self.send_message(context, learner, message.clone());
         }

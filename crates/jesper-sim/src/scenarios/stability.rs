@@ -17,6 +17,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     keep_writers_without_lasting_imbalance,
     keep_writer_with_late_pongs,
     keep_late_writer_in_saturated_lab,
+    keep_writers_while_no_machine_has_room,
     keep_successor_after_partition,
     limit_probes_of_replaced_replica,
     limit_probes_of_former_learner,
@@ -45,6 +46,23 @@ pub fn keep_writers_without_lasting_imbalance(
             count.get()
         );
     }
+    simulation.finish_run()
+}
+
+/// No writer leaves a saturated machine for one that is less busy, but would be slow too.
+fn keep_writers_while_no_machine_has_room(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    for (index, cpu_percent) in writers.into_iter().zip([100, 85, 85]) {
+        simulation.set_cpu_percent(index, cpu_percent);
+    }
+    let count = simulation.count_shard_messages(|_, message| matches!(message, ShardMessage::Prepare { .. }));
+    for _ in 0..25 {
+        simulation.measure_put()?;
+        simulation.run_for(SECOND)?;
+    }
+    ensure!(count.get() == 0, Robustness, "{} prepares", count.get());
     simulation.finish_run()
 }
 

@@ -5,7 +5,7 @@ use crate::{
     checkers::{CheckResult, ensure},
     client::Action,
     config::{Config, use_production_store},
-    load::Load,
+    load::{Load, LoadReport},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -16,12 +16,15 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     save_sequential_puts_in_one_round_trip after create_distant_sites,
     pipeline_burst_on_idle_machine after create_distant_sites,
     share_syncs_in_writers_site after create_more_distant_sites,
+    keep_short_ticks_at_half_load after create_distant_sites,
+    defer_commits_to_busy_replica after create_distant_sites,
 ];
 
 const ROUND_TRIP: u64 = 80 * MILLISECOND;
+const MEASURED_DURATION: u64 = 4 * SECOND;
 const MEMBER_COUNT: u64 = 6;
-/// Enough for the longest ticks, and too little for a delegation.
-const BUSY_CPU_PERCENT: u8 = 40;
+/// Enough for the longest ticks. All of the owner's machines get it, so no writer moves.
+const BUSY_CPU_PERCENT: u8 = 100;
 
 fn create_distant_sites(config: &mut Config) {
     create_three_sites(config);
@@ -37,26 +40,16 @@ fn create_more_distant_sites(config: &mut Config) {
 
 /// With a busy writer, each member syncs once per round trip. The timers of any node add at most two syncs a second.
 fn sync_once_per_round_trip(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
-    const DURATION: u64 = 4 * SECOND;
     let idle_latency = measure_idle_latency(simulation)?;
-    simulation.set_cpu_percent(writers[0], BUSY_CPU_PERCENT);
+    writers.iter().for_each(|&index| simulation.set_cpu_percent(index, BUSY_CPU_PERCENT));
     let mut load = Load::new(simulation, 200);
-    load.run_for(simulation, 3 * SECOND)?;
-    load.take_report(simulation)?;
-    load.run_for(simulation, DURATION)?;
-    let report = load.take_report(simulation)?;
-    let max_fsync_count =
-        MEMBER_COUNT * DURATION / ROUND_TRIP + 2 * simulation.nodes.len() as u64 * DURATION / SECOND;
+    let report = measure_steady_load(simulation, &mut load, 2 * idle_latency + ROUND_TRIP / 4)?;
+    let max_fsync_count = MEMBER_COUNT * MEASURED_DURATION / ROUND_TRIP
+        + 2 * simulation.nodes.len() as u64 * MEASURED_DURATION / SECOND;
     ensure!(
         report.usage.fsyncs <= max_fsync_count,
         Robustness,
         "more than {max_fsync_count} fsyncs: {report}"
-    );
-    let max_latency = 2 * idle_latency + ROUND_TRIP / 4;
-    ensure!(
-        report.puts.get_percentile(100) <= max_latency,
-        Robustness,
-        "a put exceeded {max_latency} µs: {report}"
     );
     simulation.finish_run()
 }
@@ -68,7 +61,7 @@ fn save_sequential_puts_in_one_round_trip(
 ) -> CheckResult {
     const ROUND_COUNT: u64 = 40;
     let idle_latency = measure_idle_latency(simulation)?;
-    simulation.set_cpu_percent(writers[0], BUSY_CPU_PERCENT);
+    writers.iter().for_each(|&index| simulation.set_cpu_percent(index, BUSY_CPU_PERCENT));
     for caller_count in [1, 8] {
         let (started_at, mut open_calls) = (simulation.scheduler.now, Vec::new());
         for index in 0..ROUND_COUNT * caller_count {
@@ -138,6 +131,58 @@ fn share_syncs_in_writers_site(
         "a put exceeded {max_latency} µs: {report}"
     );
     simulation.finish_run()
+}
+
+/// On a machine with spare CPU time, no put waits for the certificate of the tick before its own.
+fn keep_short_ticks_at_half_load(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    let idle_latency = measure_idle_latency(simulation)?;
+    simulation.set_cpu_percent(writers[0], 60);
+    let mut load = Load::new(simulation, 200);
+    measure_steady_load(simulation, &mut load, idle_latency + ROUND_TRIP / 2)?;
+    simulation.finish_run()
+}
+
+/// A busy replica syncs less than half as often as it did, and delays no put. While another replica is down it is not
+/// deferred, so puts stay fast without any two others.
+fn defer_commits_to_busy_replica(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let max_latency = measure_idle_latency(simulation)? + ROUND_TRIP / 2;
+    let mut load = Load::new(simulation, 100);
+    load.value_bytes = 100;
+    let mut count_fsyncs = |simulation: &mut Simulation, max_latency| -> CheckResult<u64> {
+        let initial_count = simulation.nodes[replicas[0]].usage.fsyncs;
+        measure_steady_load(simulation, &mut load, max_latency)?;
+        Ok(simulation.nodes[replicas[0]].usage.fsyncs - initial_count)
+    };
+    let usual_count = count_fsyncs(simulation, max_latency)?;
+    simulation.set_cpu_percent(replicas[0], 80);
+    let busy_count = count_fsyncs(simulation, max_latency)?;
+    ensure!(
+        2 * busy_count < usual_count,
+        Robustness,
+        "{busy_count} fsyncs when busy, and {usual_count} before"
+    );
+    replicas[1..3].iter().for_each(|&index| simulation.crash_node(index, false));
+    // Reads now need barriers, which can take a tick from the puts.
+    count_fsyncs(simulation, max_latency + ROUND_TRIP)?;
+    simulation.finish_run()
+}
+
+/// Runs `load` for 7 s, and requires that no put of the last 4 s exceeds `max_latency`.
+fn measure_steady_load(
+    simulation: &mut Simulation,
+    load: &mut Load,
+    max_latency: u64,
+) -> CheckResult<LoadReport> {
+    load.run_for(simulation, 3 * SECOND)?;
+    load.take_report(simulation)?;
+    load.run_for(simulation, MEASURED_DURATION)?;
+    let report = load.take_report(simulation)?;
+    ensure!(
+        report.puts.get_percentile(100) <= max_latency,
+        Robustness,
+        "a put exceeded {max_latency} µs: {report}"
+    );
+    Ok(report)
 }
 
 /// Returns the latency of a single put, and leaves the writer idle.
