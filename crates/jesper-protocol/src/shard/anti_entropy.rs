@@ -119,8 +119,7 @@ impl LocalShard {
         }
         self.reports.insert(from, report.clone(), context.now);
         let acceptable = report.get_last_counter().filter(|&counter| {
-            counter.term >= self.promise_state.term()
-                && !self.forks.is_stopped_term(self.get_log(context), &self.promise_state, counter.term)
+            counter.term >= self.promise_state.term() && !self.refuses_commits(context, counter.term)
                 || self.get_log(context).is_below_base(Some(counter))
         });
         let certified_counter = report

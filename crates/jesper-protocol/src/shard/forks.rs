@@ -92,6 +92,13 @@ impl LocalShard {
         self.forks.find_stopping_fork(self.get_log(context), &self.promise_state)
     }
 
+    /// Returns whether a fork keeps this replica from replaying commits of `term`. An unverified log first replays the
+    /// term start, as if that had arrived before the evidence. It could otherwise neither be verified nor be stopped.
+    pub(super) fn refuses_commits(&self, context: &Context, term: Term) -> bool {
+        self.forks.is_stopped_term(self.get_log(context), &self.promise_state, term)
+            && (term <= self.promise_state.term() || !self.recovery.is_log_unverified())
+    }
+
     /// Returns why the shard serves neither writes nor current reads.
     pub(super) fn get_stop_refusal(&self, context: &Context) -> Option<Refusal> {
         self.find_stopping_fork(context)

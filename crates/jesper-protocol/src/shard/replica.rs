@@ -169,9 +169,7 @@ impl LocalShard {
         if term < self.promise_state.term() && !self.is_owner(context) && is_enforced(Rule::HonorPromise) {
             return Err(Rejection::StaleTerm);
         }
-        if self.forks.is_stopped_term(self.get_log(context), &self.promise_state, term)
-            && !self.is_owner(context)
-        {
+        if self.refuses_commits(context, term) && !self.is_owner(context) {
             return Err(Rejection::Forked);
         }
         if context.unlogged_heads.is_log_share_full(self.descriptor().owner, context.now)

@@ -9,7 +9,8 @@ use crate::{
     config::Threat,
     faults::Fault,
     forgery::Target,
-    scheduler::SECOND,
+    network::{Endpoint, Payload},
+    scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
 
@@ -19,6 +20,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     fork_future_counter,
     fork_into_five_branches,
     fork_old_counter_during_outage,
+    restart_replica_behind_forked_term,
     resume_on_restarted_node,
     start_term_without_promises,
 ];
@@ -67,6 +69,36 @@ pub fn fork_evenly_and_retire_fifth_replica(
         simulation.run_for(SECOND)?;
     }
     simulation.require_forced_seal()
+}
+
+/// A restarted replica has missed the start of a forked term, which has no certificate. With another replica retired,
+/// the resumption needs its promise.
+pub fn restart_replica_behind_forked_term(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.crash_node(replicas[0], false);
+    simulation.network.diversion = Some(Box::new(move |packet| match &packet.payload {
+        Payload::Peer(PeerMessage::Shard(_, ShardMessage::Append { .. })) => {
+            packet.destination == Endpoint::Node(replicas[4])
+        }
+        Payload::Peer(PeerMessage::Shard(_, ShardMessage::Receipt { .. })) => true,
+        _ => false,
+    }));
+    let first_term = select_target(simulation, replicas[1]).last_head.counter.term;
+    simulation.restart_immediately(writers[0])?;
+    simulation.wait_until(MILLISECOND, 5 * SECOND, |simulation| {
+        let has_old_term =
+            |index: &usize| select_target(simulation, *index).last_head.counter.term == first_term;
+        Ok(replicas[1..4].iter().any(has_old_term).then_some("no term has started"))
+    })?;
+    simulation.retire_nodes(&replicas[4..])?;
+    fork_while_owner_is_down(simulation, writers, replicas[1])?;
+    // The evidence arrives before the term start.
+    simulation.drop_messages_to(&replicas[..1], |message| matches!(message, PeerMessage::Shard(..)));
+    simulation.restart_immediately(replicas[0])?;
+    simulation.run_for(SECOND)?;
+    simulation.finish_run()
 }
 
 /// The forked commit is overwritten and never read, and the owner and two replicas are down.
