@@ -56,6 +56,8 @@ pub enum ServiceRequest {
     },
     /// From the node's own lab. Returns the tiers and the number of removed labs that they omit, and starts no scan.
     GetEarnedTiers,
+    /// From the node's own lab. Returns the counts and cursors that are past these positions, and starts no scan.
+    CopyTally(crate::TallyPositions),
 }
 
 /// A requester's request to run one task. It is soft state on both sides.

@@ -192,6 +192,7 @@ impl JobService {
             }
             ServiceRequest::GetTiers => encode(&self.tally.handle_poll()?),
             ServiceRequest::GetEarnedTiers => encode(&self.tally.get_earned_tiers()),
+            ServiceRequest::CopyTally(positions) => encode(&self.tally.copy_later_counts(&positions)),
             ServiceRequest::ListPenalizedLabs => encode(&self.tally.list_penalized_labs().await?),
         })
     }

@@ -6,6 +6,7 @@ mod earned_tiers;
 mod progress;
 mod scan;
 mod service;
+mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,7 @@ use jesper_types::{Lab, LabId, Membership, ShardId, TierTable};
 pub use claim::{TIER_CLAIM_KIND, VerifiedTierClaim, export_tier_claim, verify_tier_claim};
 pub use scan::{recount_receipts, verify_receipt_records};
 pub(crate) use service::TallyService;
+pub use state::TallyPositions;
 
 use crate::{
     JobError, Result,

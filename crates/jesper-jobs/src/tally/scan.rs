@@ -1,13 +1,8 @@
 //! The proved scan of `_receipts` namespaces. A receipt is written once, so its sequence never
 //! changes, and a cursor of sequences per key range counts it exactly once.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    num::NonZero,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, num::NonZero, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use jesper_client::{ChangeCursor, Consistency, Error, ProvedPage, ReadOptions, RecordClient, Verified};
 use jesper_types::{
@@ -20,8 +15,9 @@ use rand::seq::SliceRandom;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
-    TallyReport, UnreadShard, is_counted_requester,
+    TallyReport,
     progress::{MAX_CONCURRENT_SHARDS_AFTER_FAILURE, ScanProgress},
+    state::{RequesterTally, TallyState},
 };
 use crate::Result;
 
@@ -29,10 +25,6 @@ pub(super) const MAX_CONCURRENT_OWNERS: usize = 32;
 const MAX_CONCURRENT_SHARDS: usize = 4;
 /// So small a page needs no bulk connection.
 const IDLE_PAGE_ENTRIES: u32 = 16;
-
-/// The counts of every requester with the cursors at which they hold.
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct TallyState(BTreeMap<LabId, RequesterTally>);
 
 /// Advances `state`. Each owner's scan is independent of the others, and can be dropped at any point.
 pub(super) struct Scanner {
@@ -114,34 +106,6 @@ pub(super) enum Expectation {
     Idle(Consistency),
 }
 
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-struct RequesterTally {
-    cursor: ChangeCursor,
-    counts_by_worker: BTreeMap<LabId, u64>,
-    invalid_count: u64,
-    /// The ids of the accepted losses that were known when `cursor` was last reset.
-    forced_shards: BTreeSet<ShardId>,
-    /// A forced seal can lose a counted receipt, which a retry then writes at a new sequence.
-    needs_reset: bool,
-    unread_shards: Vec<UnreadShard>,
-    /// Whether the latest scan found a receipt or could not read a shard.
-    is_active: bool,
-}
-
-impl TallyState {
-    pub fn create_report(&self, membership: &Membership) -> TallyReport {
-        let mut report = TallyReport::default();
-        for (&requester, tally) in self.0.iter().filter(|(lab, _)| is_counted_requester(membership, lab)) {
-            for (&worker, &count) in &tally.counts_by_worker {
-                report.counts.entry(worker).or_default().insert(requester, count);
-            }
-            report.invalid_count += tally.invalid_count;
-            report.unread_shards.extend_from_slice(&tally.unread_shards);
-        }
-        report
-    }
-}
-
 impl Scanner {
     pub fn new(client: RecordClient, state: TallyState) -> Self {
         let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -169,6 +133,19 @@ impl Scanner {
         let (owners, state) = (self.list_owners(), self.state.lock());
         let tallies = owners.iter().filter_map(|owner| state.0.get(owner));
         2 * tallies.filter(|tally| !tally.unread_shards.is_empty()).count() >= owners.len()
+    }
+
+    /// Continues from another node's entry for `owner` if that is past the own one. No scan of `owner` may be running.
+    pub fn adopt_later_entry(&self, owner: LabId, tally: RequesterTally) {
+        let has_accepted_loss = !tally.forced_shards.is_empty();
+        if self.state.lock().adopt_later_entry(owner, tally) && has_accepted_loss {
+            self.renew_session(owner);
+        }
+    }
+
+    /// The watermarks can be heads that a forced seal has abandoned.
+    fn renew_session(&self, owner: LabId) {
+        self.sessions.lock().insert(owner, self.client.new_session());
     }
 
     /// Counts the new receipts of `owner`. Two scans of one owner must not overlap.
@@ -208,8 +185,7 @@ impl Scanner {
                 forced_shards: std::mem::take(&mut tally.forced_shards),
                 ..Default::default()
             };
-            // The watermarks can be heads that the seal has abandoned.
-            self.sessions.lock().insert(owner, self.client.new_session());
+            self.renew_session(owner);
         }
     }
 

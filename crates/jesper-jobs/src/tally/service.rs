@@ -1,5 +1,6 @@
 //! A lab's tally. Every node polls its lab's first working directory node for the tiers, and a
-//! directory node scans when it is polled, so normally one node per lab verifies receipts.
+//! directory node scans when it is polled, so normally one node per lab verifies receipts. The other directory nodes
+//! copy its counts, so that a failover or a restart continues from those.
 //! The files are caches: without them the next scan starts from the beginning.
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use jesper_client::{Consistency, RecordClient};
 use jesper_types::{FileMode, Hash, LabId, Membership, NodeId, decode, encode, hash_object, write_file};
 use parking_lot::Mutex;
@@ -24,10 +25,11 @@ use tokio::{
 };
 
 use super::{
-    TallyReport, Tiers, UnreadShard, check_job_size,
+    TallyPositions, TallyReport, Tiers, UnreadShard, check_job_size,
     earned_tiers::{EarnedTiers, compute_max_tier},
     fetch_tally,
-    scan::{MAX_CONCURRENT_OWNERS, ScanMode, Scanner, TallyState},
+    scan::{MAX_CONCURRENT_OWNERS, ScanMode, Scanner},
+    state::TallyState,
 };
 use crate::{
     JobError, Result,
@@ -37,8 +39,6 @@ use crate::{
 /// The interval between two background passes over all owners, each of which is spread over that interval.
 const SCAN_INTERVAL_PER_LAB: Duration = Duration::from_secs(1);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
-/// A directory node that nobody polls still scans this often, which bounds its work after a failover.
-const STANDBY_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
 /// A background pass reads an idle requester from one replica, but from a quorum in one of this many passes. A replica
 /// that hides new receipts thus delays a tier by at most that many passes, and never affects a requested count.
 const PASSES_PER_IDLE_QUORUM: usize = 6;
@@ -124,7 +124,7 @@ impl TallyService {
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
         let is_directory_node = nodes.contains(&self.node);
         if is_directory_node {
-            self.start_pass_if_older(STANDBY_SCAN_INTERVAL);
+            tokio::spawn(self.clone().copy_peer_counts());
             self.publish_counts().await;
             self.start_peer_queries();
         }
@@ -148,6 +148,7 @@ impl TallyService {
     }
 
     async fn recount_own_tier(self: &Arc<Self>) {
+        self.clone().copy_peer_counts().await;
         // An outdated membership would omit the receipts of the labs that it lacks.
         if self.client.refresh_membership().await.is_ok()
             && let Ok(report) = self.create_current_report(RECOUNT_TIMEOUT).await
@@ -207,10 +208,29 @@ impl TallyService {
         }
     }
 
+    /// Continues from the lab's other directory nodes wherever they have counted further.
+    async fn copy_peer_counts(self: Arc<Self>) {
+        let request = ServiceRequest::CopyTally(self.scanner.state.lock().list_positions());
+        let copy_counts = async |node| {
+            let state: TallyState = call_node(&self.client, node, &request).await.unwrap_or_default();
+            for (requester, tally) in state.0 {
+                if let Ok(_guard) = self.get_owner_scans(requester).last_requested_start.try_lock() {
+                    self.scanner.adopt_later_entry(requester, tally);
+                }
+            }
+        };
+        let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
+        join_all(nodes.into_iter().filter(|&node| node != self.node).map(copy_counts)).await;
+    }
+
+    pub fn copy_later_counts(&self, positions: &TallyPositions) -> TallyState {
+        self.scanner.state.lock().copy_later_entries(positions)
+    }
+
     /// Answers a poll without waiting for the scan that it may start. A node that cannot read half of the labs is
     /// probably cut off, so it passes the poll on. The last one answers, because the labs may be down instead.
     pub fn handle_poll(self: &Arc<Self>) -> Result<Tiers> {
-        self.start_pass_if_older(self.compute_scan_interval());
+        self.start_due_pass();
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
         if nodes.last() != Some(&self.node) && self.scanner.has_failed_for_half_of_owners() {
             return Err(JobError::Unavailable("the directory node cannot read the labs' receipts".into()));
@@ -295,9 +315,9 @@ impl TallyService {
         })
     }
 
-    fn start_pass_if_older(self: &Arc<Self>, max_age: Duration) {
+    fn start_due_pass(self: &Arc<Self>) {
         let (started_at, pass_count) = &mut *self.last_pass.lock();
-        if started_at.elapsed() > max_age {
+        if started_at.elapsed() > self.compute_scan_interval() {
             let needs_quorum = pass_count.is_multiple_of(PASSES_PER_IDLE_QUORUM);
             let consistency = if needs_quorum { Consistency::Saved } else { Consistency::AllowStale };
             (*started_at, *pass_count) = (Instant::now(), *pass_count + 1);

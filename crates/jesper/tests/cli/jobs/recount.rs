@@ -4,7 +4,11 @@ use std::{ops::Range, process::Command, time::Instant};
 
 use futures::{StreamExt, stream};
 use jesper_client::Error;
-use jesper_jobs::{fetch_tally, fetch_tiers, recount_receipts};
+use jesper_jobs::{
+    TallyReport, fetch_tally, fetch_tiers,
+    protocol::{ServiceRequest, call_node},
+    recount_receipts,
+};
 use jesper_types::{Key, RECEIPTS_NAMESPACE, encode};
 
 use super::forced_seal::{accept_all_losses, wait_for_refused_tally};
@@ -30,6 +34,30 @@ fn tally_stays_exact_across_pages_splits_and_restarts() {
     save_receipts(&pool, 1, 3200..3300);
     pool.start_all().unwrap();
     assert_eq!(pool.get_accepted_counts(), [660, 0, 660, 660, 660, 660]);
+}
+
+/// The second node has a new disk while no receipt is readable, so only a copy can give it the count.
+#[test]
+fn standby_continues_from_the_counts_of_the_first_directory_node() {
+    let pool = JobPool::start(|layout| layout.node_counts[0] = 2);
+    let nodes = Vec::from_iter(pool.list_lab_nodes(0));
+    let get_count = |index: usize| {
+        let request = ServiceRequest::GetTally { timeout_ms: 1000 };
+        let report =
+            pool.runtime.block_on(call_node::<TallyReport>(&pool.clients[0], nodes[index].id, &request));
+        report.ok().map(|report| report.get_total_count())
+    };
+    save_receipts(&pool, 1, 0..50);
+    wait_until("the first node has counted 50", || get_count(0) == Some(50));
+    pool.nodes().iter().filter(|node| node.id != nodes[0].id).for_each(|node| node.kill().unwrap());
+    nodes[1].wipe().unwrap();
+    pool.start_nodes([nodes[1]]).unwrap();
+    wait_until("the second node has copied 50", || get_count(1) == Some(50));
+    pool.start_all().unwrap();
+    save_receipts(&pool, 1, 50..80);
+    wait_until("the second node has counted 80", || {
+        get_count(1).inspect(|count| assert!(*count <= 80)) == Some(80)
+    });
 }
 
 /// Nobody requests a count, so only background passes run. Each worker needs all of its receipts for the tier.
