@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{
-    CHUNK_BYTES, Client, GetOptions, MAX_CHUNKS_IN_FLIGHT, ObjectError, ReadOptions, Saved, Visibility,
+    CHUNK_BYTES, Client, GetOptions, MAX_CHUNKS_IN_FLIGHT, ObjectError, ReadOptions, RecordClient, Saved,
+    Visibility,
 };
 use jesper_jobs::Attempt;
 use jesper_types::{Key, KeyRange, LabId, encode};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::forks::ForkInjector;
+use crate::outage::Outage;
 use crate::pool::Pool;
 use crate::scheduler::Executor;
 use crate::threads::get_thread_index;
@@ -45,7 +47,8 @@ impl Executor for PoolExecutor {
     }
 
     async fn execute_line(&self, line: &TraceLine) -> Outcome {
-        let (mut outcome, had_quorum) = (Outcome::default(), self.has_quorum(line));
+        let (mut outcome, had_quorum) = (Outcome::default(), self.query_outage(line, Outage::has_quorum));
+        let needs_barrier = self.query_outage(line, Outage::needs_barrier);
         if let Err(error) = self.try_execute(line, &mut outcome).await {
             outcome = match (error.downcast_ref(), error.downcast_ref()) {
                 (Some(ObjectError::Record(jesper_client::Error::Forked(_))), _)
@@ -53,8 +56,8 @@ impl Executor for PoolExecutor {
                 _ => Outcome { sha256: outcome.sha256, ..Outcome::from_refusal(&error) },
             };
         }
-        outcome.has_quorum = had_quorum.into_iter().chain(self.has_quorum(line)).min();
-        outcome
+        outcome.has_quorum = had_quorum.into_iter().chain(self.query_outage(line, Outage::has_quorum)).min();
+        Outcome { needs_barrier, ..outcome }
     }
 }
 
@@ -148,9 +151,13 @@ impl PoolExecutor {
         Ok(())
     }
 
-    fn has_quorum(&self, line: &TraceLine) -> Option<bool> {
+    fn query_outage(
+        &self,
+        line: &TraceLine,
+        query: fn(&Outage, &RecordClient, LabId, &TraceLine) -> Option<bool>,
+    ) -> Option<bool> {
         let owner = self.pool.get_client(line.get_owner()).ok()?.lab();
-        self.pool.outage.has_quorum(self.pool.get_thread_client(line.lab).ok()?.records(), owner, line)
+        query(&self.pool.outage, self.pool.get_thread_client(line.lab).ok()?.records(), owner, line)
     }
 
     fn get_session(&self, line: &TraceLine) -> Result<Arc<Client>> {

@@ -33,6 +33,14 @@ impl Outage {
         Some(has_quorum(&client.get_membership(), &shard.descriptor, writer, &down_nodes, line.is_update()))
     }
 
+    /// Returns whether `line` has the votes of only three replicas, or `None` unless it reads another lab's key in an outage.
+    pub fn needs_barrier(&self, client: &RecordClient, owner: LabId, line: &TraceLine) -> Option<bool> {
+        let down_nodes = Some(self.0.read()).filter(|nodes| !nodes.is_empty())?;
+        let (namespace, name) = line.get_key().filter(|_| owner != client.lab())?;
+        let shard = client.find_known_shard(owner, &Key::new(namespace, name).ok()?)?;
+        Some(count_running_replicas(&shard.descriptor, &down_nodes) + 1 == QUORUM_SIZE)
+    }
+
     /// Returns how many of `shards` cannot save an update while `down_nodes` are down, if their preferred writers write them.
     pub fn count_unwritable_shards(
         membership: &Membership,
@@ -61,13 +69,17 @@ fn has_quorum(
     is_update: bool,
 ) -> bool {
     let is_up = |node: &NodeId| !down_nodes.contains(node);
-    let replica_count = descriptor.replicas.iter().filter(|replica| is_up(&replica.node)).count();
+    let replica_count = count_running_replicas(descriptor, down_nodes);
     if replica_count >= QUORUM_SIZE {
         return !is_update || membership.list_lab_nodes(&descriptor.owner).iter().any(is_up);
     }
     // Three replicas cannot replace a writer that is down.
     let writer = known_writer.or_else(|| membership.list_writers(descriptor).first().copied());
     replica_count + 1 == QUORUM_SIZE && writer.as_ref().is_some_and(is_up)
+}
+
+fn count_running_replicas(descriptor: &Descriptor, down_nodes: &BTreeSet<NodeId>) -> usize {
+    descriptor.replicas.iter().filter(|replica| !down_nodes.contains(&replica.node)).count()
 }
 
 #[cfg(test)]

@@ -115,13 +115,22 @@ impl Report {
                 report.owners.entry(trace.lab).or_default().add_sample(status, latency_us);
             }
             if let Some(has_quorum) = outcome.has_quorum {
-                // Without a quorum, a refusal is the expected outcome, so its real latency counts.
-                let (suffix, latency_us) = if has_quorum {
-                    ("with quorum", latency_us)
-                } else {
-                    ("without quorum", compute_latency(entry, 0))
+                // Without a quorum or after a fork, a refusal is the expected outcome, so its real latency counts.
+                let (suffixes, latency_us): (&[_], _) = match has_quorum {
+                    _ if status == Status::Forked => (&["after fork"], compute_latency(entry, 0)),
+                    false => (&["without quorum"], compute_latency(entry, 0)),
+                    true if outcome.needs_barrier == Some(true) => {
+                        (&["with quorum", "with barrier"], latency_us)
+                    }
+                    true => (&["with quorum"], latency_us),
                 };
-                report.outage.entry(format!("{name} {suffix}")).or_default().add_sample(status, latency_us);
+                for suffix in suffixes {
+                    report
+                        .outage
+                        .entry(format!("{name} {suffix}"))
+                        .or_default()
+                        .add_sample(status, latency_us);
+                }
             }
             if let (Action::Put(put), Status::Ok) = (&trace.action, status) {
                 report.saved_value_bytes += put.size;
@@ -346,6 +355,24 @@ mod tests {
         let history = Vec::from_iter((1..=30_000).map(|latency_us| create_delete(latency_us, Status::Ok)));
         let samples = crate::slowest::sample_slowest_operations(&history, 0);
         assert!(samples.iter().map(|entry| compute_latency(entry, 0)).eq((29_701..=30_000).rev().step_by(3)));
+    }
+
+    #[test]
+    fn outage_rows_separate_forks_and_barriers_from_other_operations_with_a_quorum() {
+        let history = [(Status::Ok, false), (Status::Ok, true), (Status::Forked, true)].map(
+            |(status, needs_barrier)| {
+                let mut entry = create_delete(1, status);
+                (entry.outcome.has_quorum, entry.outcome.needs_barrier) = (Some(true), Some(needs_barrier));
+                entry
+            },
+        );
+        let rows = Report::from_history(&history, 0, 5_000_000).outage;
+        let rows = rows.iter().map(|(name, row)| (name.as_str(), row.get_count(Status::Ok), row.max_us));
+        assert!(rows.eq([
+            ("delete after fork", 0, 1),
+            ("delete with barrier", 1, 1),
+            ("delete with quorum", 2, 1)
+        ]));
     }
 
     #[test]

@@ -139,6 +139,8 @@ pub struct Outcome {
     pub evidence: Option<Box<EvidenceTimes>>,
     /// For an operation on records that started or finished in an outage, whether enough of its shard's members ran.
     pub has_quorum: Option<bool>,
+    /// For a read of another lab's record that started in an outage, whether only three of its shard's replicas ran.
+    pub needs_barrier: Option<bool>,
     pub error: Option<String>,
 }
 
