@@ -1,7 +1,7 @@
 //! Lets a writer finish its commits in flight before it answers another node's `Prepare`. Their clients would otherwise
 //! retry and then confirm each write with a read. To the candidate this is only a delayed message.
 
-use jesper_types::{Member, Term, Timestamp};
+use jesper_types::{Descriptor, Member, Term, Timestamp};
 
 use super::LocalShard;
 use crate::context::Context;
@@ -28,8 +28,7 @@ impl LocalShard {
             && writer.has_commits_in_flight()
             && !writer.is_stalled(context)
         {
-            let (received_at, timeout) =
-                (context.now, context.commit_clock.get_latency(self.shard.descriptor.slot.id));
+            let (received_at, timeout) = (context.now, get_commit_latency(context, &self.shard.descriptor));
             writer.deferred_prepare = Some(DeferredPrepare { candidate, term, received_at, timeout });
         } else {
             self.handle_prepare(context, candidate, term);
@@ -45,5 +44,17 @@ impl LocalShard {
         if let Some(prepare) = writer.deferred_prepare.take_if(is_due) {
             self.handle_prepare(context, prepare.candidate, prepare.term);
         }
+    }
+}
+
+/// A handover follows a group change at once, before the new group's first certificate. The replicas are still the parent's.
+fn get_commit_latency(context: &Context, descriptor: &Descriptor) -> u64 {
+    match context.commit_clock.get_latency(descriptor.slot.id) {
+        0 => {
+            let parent =
+                descriptor.origin.and_then(|origin| context.shard_registry.get_shard(&origin.parent));
+            parent.map_or(0, |parent| context.commit_clock.get_latency(parent.descriptor.slot.id))
+        }
+        latency => latency,
     }
 }

@@ -225,7 +225,9 @@ impl LocalShard {
             })
             .collect();
         state.set_learners(context.now, learners);
+        // A learner that has not crossed the term start cannot replay the new commits, and the successor would wait for it.
         let target = state.replace_learner_target(self.get_certified_counter(context));
+        let target = target.filter(|counter| Some(counter.term) == self.get_writer_term());
         let mut ready = Vec::new();
         for learner in state.learners() {
             context.probe_node(learner.node);
