@@ -2,11 +2,11 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use jesper_types::{NodeId, ShardId};
+use jesper_types::{NodeId, ShardId, Timestamp};
 use rand::seq::IteratorRandom;
 
 use super::Shards;
-use crate::{context::Context, message::PeerMessage};
+use crate::{SECOND, context::Context, message::PeerMessage};
 
 const REPLICA_OFFERS_PER_PERIOD: usize = 8;
 /// After this many requests without a move, the other groups get their turn, because an owner can be down.
@@ -14,9 +14,11 @@ const REQUESTS_PER_TURN: u64 = 3;
 /// A replica counts as at least `split_byte_count` divided by this, because it still costs messages and connections.
 const MIN_REPLICA_SIZE_DIVISOR: u64 = 256;
 /// A node keeps up to its lab's median bytes times this factor, plus [`SLACK_REPLICA_COUNT`] replicas of median size,
-/// or of full size without spare CPU time.
+/// or of full size within [`MIN_SPARE_DURATION`] of a lack of CPU time or of a sign of an outage.
 const REPLICA_BYTES_TOLERANCE: f64 = 1.1;
 const SLACK_REPLICA_COUNT: f64 = 2.0;
+/// The nodes of a pool leave an outage or an overload together, and their moves must not add to its recovery.
+const MIN_SPARE_DURATION: u64 = 60 * SECOND;
 
 #[derive(Default)]
 pub(super) struct ByteBalancer {
@@ -32,6 +34,10 @@ pub(super) struct ByteBalancer {
     /// The bytes of the replicas that this node has held for two periods and has not asked to move in this one.
     kept_bytes: f64,
     max_kept_bytes: f64,
+    /// The last period that found a cause for the larger slack.
+    busy_at: Option<Timestamp>,
+    /// That of the failure detector in the previous period.
+    lab_generation: Option<u64>,
 }
 
 impl ByteBalancer {
@@ -70,12 +76,26 @@ impl ByteBalancer {
         }
     }
 
+    /// Returns whether this node has just restarted, a node of its lab has failed or returned, or a co-replica is down.
+    fn poll_outage(&mut self, context: &Context, shards: &Shards) -> bool {
+        let generation = context.peers.liveness.generation;
+        let has_changed = match self.lab_generation.replace(generation) {
+            None => self.shard_bytes.keys().any(|id| context.ledger.get_summary(id).byte_count > 0),
+            Some(previous) => previous != generation,
+        };
+        let mut replicas = self.shard_bytes.keys().flat_map(|id| &shards[id].descriptor().replicas);
+        has_changed || replicas.any(|replica| context.is_down(&replica.node))
+    }
+
     fn select_offers(&mut self, context: &mut Context, shards: &Shards) {
         let min_bytes = context.membership.limits().split_byte_count.div_ceil(MIN_REPLICA_SIZE_DIVISOR);
         let held = shards.iter().filter(|(_, local)| local.descriptor().owner != context.me.node.lab);
         let sizes = held.map(|(id, _)| (*id, context.ledger.get_summary(id).byte_count.max(min_bytes)));
         let previous = std::mem::replace(&mut self.shard_bytes, sizes.collect());
         self.reported_bytes = self.shard_bytes.values().fold(0, |sum, bytes| sum.saturating_add(*bytes));
+        if self.poll_outage(context, shards) || !context.has_spare_cpu() {
+            self.busy_at = Some(context.now);
+        }
         // A shard that has just changed its group is about to move, and does not count.
         let is_stable =
             |id: &&ShardId| previous.contains_key(id) && shards[id].get_replica_index(context).is_some();
@@ -86,7 +106,8 @@ impl ByteBalancer {
         let median_bytes =
             compute_median(self.peer_bytes.values().copied().chain([self.kept_bytes]).collect());
         let full_size = context.membership.limits().split_byte_count as f64;
-        let slack_size = if context.has_spare_cpu() { compute_median(sizes) } else { full_size };
+        let has_spare_time = self.busy_at.is_none_or(|time| context.has_elapsed(time, MIN_SPARE_DURATION));
+        let slack_size = if has_spare_time { compute_median(sizes) } else { full_size };
         self.max_kept_bytes = median_bytes * REPLICA_BYTES_TOLERANCE + SLACK_REPLICA_COUNT * slack_size;
         self.offers.clear();
         self.request_counts.retain(|id, _| self.shard_bytes.contains_key(id));

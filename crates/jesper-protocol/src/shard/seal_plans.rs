@@ -13,6 +13,7 @@ use crate::{SECOND, context::Context, message::ShardMessage};
 
 /// Every move adds a succession that the pool keeps, so a replica's lab can request one only this often per range.
 const MOVE_REQUEST_INTERVAL: u64 = 24 * 3600 * SECOND;
+const MIN_BALANCING_TERM_DURATION: u64 = 60 * SECOND;
 
 impl LocalShard {
     /// Starts a split before `key`, or at the median.
@@ -97,8 +98,14 @@ impl LocalShard {
     }
 
     pub(super) fn handle_move_request(&mut self, context: &mut Context, from: NodeId, node: NodeId) {
+        // The writer after a failover does not know the day's moves, and would grant every request that the last one refused.
+        let follows_failover = self.role.as_writer().is_some_and(|writer| {
+            self.shard.base().is_some_and(|base| base.counter.term != writer.term)
+                && !context.has_elapsed(writer.started_at, MIN_BALANCING_TERM_DURATION)
+        });
         if self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
+            && !follows_failover
             && (context.has_spare_cpu()
                 || context.ledger.get_summary(&self.shard.id).byte_count
                     > context.membership.limits().split_byte_count / 4)
