@@ -128,7 +128,7 @@ impl Simulation {
     }
 
     /// Splits until each key has its own shard.
-    fn split_shards(&mut self) -> CheckResult {
+    pub(crate) fn split_shards(&mut self) -> CheckResult {
         self.wait_until(SECOND, SPLIT_TIMEOUT, |simulation| {
             let mut requests = Vec::new();
             for (index, core) in simulation.list_cores() {

@@ -24,6 +24,9 @@ const MAX_REQUESTS_PER_LAB: usize = 2048;
 /// Leaves most of the writer's pipeline to writes.
 const MAX_BARRIERS_IN_FLIGHT: usize = 4;
 const MIN_INTERVAL: u64 = 10 * MILLISECOND;
+/// While two replicas are down, every read of another lab needs a barrier, and a wait for the tick can take a round
+/// trip. It then ends this long after the shard's previous barrier.
+const MAX_OUTAGE_INTERVAL: u64 = 32 * MILLISECOND;
 /// Applies to labs past their budgets, and while a member's disk is full: a commit takes space until the next checkpoint.
 const SLOW_INTERVAL: u64 = 500 * MILLISECOND;
 /// A lab's budget is this many barriers per term, and one more for each update, which the owner's quota pays for.
@@ -161,7 +164,11 @@ impl LocalShard {
         let has_full_member = !context.ledger.has_space(1) || self.descriptor().replicas.iter().any(is_full);
         let interval = if has_full_member || !barriers.is_urgent { SLOW_INTERVAL } else { MIN_INTERVAL };
         let earliest = context.now.max(barriers.staged_at + interval);
-        Some(if barriers.has_missed_tick { earliest } else { earliest.max(self.get_tick_time(context)) })
+        let mut due_at = if barriers.has_missed_tick { earliest } else { self.get_tick_time(context) };
+        if self.count_available_replicas(context) < QUORUM_SIZE {
+            due_at = due_at.min(barriers.staged_at + MAX_OUTAGE_INTERVAL);
+        }
+        Some(due_at.max(earliest))
     }
 
     /// Returns the body of a barrier for all waiting requests, which must be the shard's next commit.

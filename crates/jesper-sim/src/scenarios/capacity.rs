@@ -208,7 +208,12 @@ fn run_period(simulation: &mut Simulation, load: &mut Load, duration: u64) -> Ch
 }
 
 /// Requires that there are `calls`, that none was refused, and that `percent` of them took at most `max_latency`.
-fn require_latency(name: &str, calls: &Latencies, percent: usize, max_latency: u64) -> CheckResult {
+pub(super) fn require_latency(
+    name: &str,
+    calls: &Latencies,
+    percent: usize,
+    max_latency: u64,
+) -> CheckResult {
     ensure!(
         calls.count_successes() > 0
             && calls.count_refusals() == 0
