@@ -271,9 +271,11 @@ class AsyncClient(BaseClient):
         """See `Client.delete_namespace`."""
         await run_operation(self._session.delete_namespace(name))
 
-    async def create_snapshot(self, name: str, *, namespace: str | None = None) -> SnapshotInfo:
+    async def create_snapshot(
+        self, name: str, *, namespace: str | None = None, prefix: str | None = None
+    ) -> SnapshotInfo:
         """See `Client.create_snapshot`."""
-        return await run_operation(self._session.create_snapshot(name, namespace))
+        return await run_operation(self._session.create_snapshot(name, namespace, prefix))
 
     async def list_snapshots(self, owner: str | None = None) -> builtins.list[SnapshotInfo]:
         """See `Client.list_snapshots`."""

@@ -17,7 +17,8 @@ from jesper.watch import Watch
 
 
 class Client(BaseClient):
-    """A verifying client of a pool. An address is `OWNER:NAMESPACE/KEY`.
+    """A verifying client of a pool. An address is `OWNER:NAMESPACE/KEY`, or for a read also
+    `OWNER:NAMESPACE@SNAPSHOT/KEY`.
 
     Threads can share it, and it works after a fork or pickling. Calls release the GIL, and Ctrl-C cancels them.
     A cancelled write may still take effect.
@@ -314,9 +315,9 @@ class Client(BaseClient):
         """Deletes a namespace. Raises `ConflictError` if it has a live key."""
         self._session.delete_namespace(name).wait()
 
-    def create_snapshot(self, name: str, *, namespace: str | None = None) -> SnapshotInfo:
-        """Records the state of `namespace`, or of all of the lab's namespaces. A `name` is never reused."""
-        return self._session.create_snapshot(name, namespace).wait()
+    def create_snapshot(self, name: str, *, namespace: str | None = None, prefix: str | None = None) -> SnapshotInfo:
+        """Records the state of `namespace`, of its directory `prefix`, or of all namespaces. A `name` is never reused."""
+        return self._session.create_snapshot(name, namespace, prefix).wait()
 
     def list_snapshots(self, owner: str | None = None) -> builtins.list[SnapshotInfo]:
         """Returns the snapshots of `owner`, or of this client's lab."""

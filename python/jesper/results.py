@@ -33,6 +33,8 @@ class SnapshotInfo:
     record_count: int
     byte_count: int
     created: datetime
+    prefix: str = ""
+    """The snapshot has only the keys of `namespace` with this prefix."""
 
 
 @dataclass(frozen=True)

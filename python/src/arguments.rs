@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use jesper_client::{Address, Metadata, PutOptions};
+use jesper_client::{Address, AddressError, Metadata, PutOptions, ReadAddress};
 use jesper_types::Key;
 use jesper_types::wire::Condition;
 use pyo3::exceptions::PyTypeError;
@@ -24,6 +24,9 @@ pub struct KeyText(pub Vec<u8>);
 
 /// `OWNER:NAMESPACE/KEY`.
 pub struct AddressArgument(pub Address);
+
+/// `OWNER:NAMESPACE[@SNAPSHOT]/KEY`.
+pub struct ReadArgument(pub ReadAddress);
 
 /// The contents of any object with the buffer protocol, at the time of the call.
 pub struct Value(pub Bytes);
@@ -71,11 +74,32 @@ impl FromPyObject<'_, '_> for AddressArgument {
     type Error = PyErr;
 
     fn extract(object: Borrowed<PyAny>) -> PyResult<Self> {
+        let ReadArgument(ReadAddress { address, snapshot }) = object.extract()?;
+        match snapshot {
+            Some(name) => Err(Failure::from_invalid_argument(AddressError::UnexpectedSnapshot(name)).into()),
+            None => Ok(Self(address)),
+        }
+    }
+}
+
+impl ReadArgument {
+    /// Returns the address, and the snapshot that it or the keyword `snapshot` names.
+    pub fn resolve_snapshot(self, snapshot: Option<String>) -> Result<(Address, Option<String>)> {
+        let source = self.0.with_snapshot(snapshot).map_err(Failure::from_invalid_argument)?;
+        Ok((source.address, source.snapshot))
+    }
+}
+
+impl FromPyObject<'_, '_> for ReadArgument {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<PyAny>) -> PyResult<Self> {
         let KeyText(text) = object.extract()?;
         let name_start = text.iter().position(|&byte| byte == b'/').map_or(text.len(), |index| index + 1);
         let address =
-            String::from_utf8_lossy(&text[..name_start]).parse().and_then(|Address { owner, key }| {
-                Ok(Address { owner, key: Key::new(key.namespace(), &text[name_start..])? })
+            String::from_utf8_lossy(&text[..name_start]).parse().and_then(|mut source: ReadAddress| {
+                source.address.key = Key::new(source.address.key.namespace(), &text[name_start..])?;
+                Ok(source)
             });
         Ok(Self(address.map_err(|error| {
             Failure::from_invalid_argument(format!("address {:?}: {error}", String::from_utf8_lossy(&text)))

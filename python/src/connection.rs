@@ -6,25 +6,24 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use jesper_client::{
     Address, Client, Consistency, Error, GetOptions, MissingState, Object, ObjectError, ProofClaim,
-    ProvedPage, PutOptions, SavedWrite, Snapshot,
+    ProvedPage, PutOptions, ReadAddress, SavedWrite, Snapshot, SnapshotCache,
 };
 use jesper_local_files::output_file::write_proof_file;
 use jesper_types::wire::Condition;
-use jesper_types::{KeyRange, LabId, hash_object};
+use jesper_types::{LabId, hash_object};
 
-use crate::arguments::{Slice, create_exclusion_error, define_arguments};
+use crate::arguments::{ReadArgument, Slice, create_exclusion_error, define_arguments};
 use crate::batch::{Limiter, StartOrder};
 use crate::error::{ErrorClass, Failure, Result};
 use crate::origins::OriginCache;
 use crate::results::{Extended, ObjectInfo, ObjectOutput, Pieces, Saved};
-use crate::snapshot_cache::SnapshotCache;
 
 pub struct Connection {
     pub client: Client,
     pub lab_name: String,
     pub origins: OriginCache,
     pub limiter: Limiter,
-    snapshots: SnapshotCache,
+    snapshots: SnapshotCache<Failure>,
 }
 
 define_arguments! {
@@ -34,6 +33,12 @@ define_arguments! {
 }
 
 impl Selection {
+    /// Moves the snapshot of `source` into the selection.
+    pub fn with_source(self, source: ReadArgument) -> Result<(Address, Self)> {
+        let (address, snapshot) = source.resolve_snapshot(self.1)?;
+        Ok((address, Self(self.0, snapshot, self.2)))
+    }
+
     pub fn get_start_order(&self) -> StartOrder {
         if self.1.is_some() { StartOrder::ByKey } else { StartOrder::AsGiven }
     }
@@ -104,12 +109,14 @@ impl Connection {
 
     pub async fn get_value(
         &self,
-        address: Address,
-        selection: &Selection,
+        source: ReadAddress,
+        selection: Selection,
         slice: Slice,
         proof_path: Option<PathBuf>,
     ) -> Result<ObjectOutput> {
-        let object = self.open_object(&address, selection, proof_path).await;
+        let address_snapshot = source.snapshot.clone();
+        let (address, selection) = selection.with_source(ReadArgument(source))?;
+        let object = self.open_object(&address, &selection, proof_path).await;
         self.limiter.record_read(object.as_ref().map_or(0, |object| object.info.size));
         let object = object?;
         let value = Pieces(match slice.resolve_range(object.info.size) {
@@ -118,7 +125,7 @@ impl Connection {
             }
             range => object.stream_range(range).try_collect().await?,
         });
-        let info = self.describe_object(object.info).await;
+        let info = self.describe_object(object.info).await.with_address_snapshot(&address_snapshot);
         Ok(ObjectOutput { info, value, is_stale: object.is_stale })
     }
 
@@ -151,11 +158,7 @@ impl Connection {
         let (owner, key) = (self.resolve_owner(Some(&address.owner)).await?, address.key);
         Ok(match snapshot {
             None => self.client.get_info(owner, &key).await?,
-            Some(name) => {
-                let snapshot = self.open_snapshot(owner, &name).await?;
-                let info = snapshot.list(KeyRange::point(key.as_bytes())).try_next().await?;
-                info.ok_or(ObjectError::from_missing_state(key, MissingState::Absent, 0))?
-            }
+            Some(name) => self.open_snapshot(owner, &name).await?.get_info(&key).await?,
         })
     }
 

@@ -16,7 +16,6 @@ mod restore;
 mod results;
 mod runtime;
 mod session;
-mod snapshot_cache;
 mod staged_write;
 mod stream;
 mod transfer;

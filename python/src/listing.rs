@@ -5,18 +5,15 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use jesper_client::{Address, ProofClaim, RangeProof};
+use jesper_client::{Address, DirectoryEntry, ObjectView, ProofClaim, RangeProof};
 use jesper_types::{Key, KeyRange, LabId};
 
-use crate::arguments::{KeyText, create_exclusion_error, define_arguments};
+use crate::arguments::{KeyText, ReadArgument, create_exclusion_error, define_arguments};
 use crate::connection::Connection;
 use crate::error::{Failure, Result};
 use crate::results::ObjectInfo;
 
 const MAX_SNAPSHOT_BATCH_ENTRIES: usize = 1000;
-/// The fewest keys that one read of a directory asks for.
-const MIN_DIRECTORY_SCAN_KEYS: usize = 256;
-const MAX_DIRECTORY_SCAN_KEYS: usize = 8000;
 
 type Batches = BoxStream<'static, Result<Vec<jesper_client::ObjectInfo>>>;
 
@@ -28,11 +25,13 @@ impl Connection {
     /// The stream writes the proof file before it ends.
     pub async fn list_prefix(
         self: Arc<Self>,
-        Address { owner: owner_name, key: prefix }: Address,
+        source: ReadArgument,
         Bounds(start, end, limit): Bounds,
         snapshot: Option<String>,
         proof_path: Option<PathBuf>,
     ) -> Result<BoxStream<'static, Result<Vec<ObjectInfo>>>> {
+        let address_snapshot = source.0.snapshot.clone();
+        let (Address { owner: owner_name, key: prefix }, snapshot) = source.resolve_snapshot(snapshot)?;
         let build_bound =
             |KeyText(name)| Key::new(prefix.namespace(), name).map(|key| key.as_bytes().to_vec());
         let (start, end) = (start.map(build_bound).transpose()?, end.map(build_bound).transpose()?);
@@ -52,8 +51,8 @@ impl Connection {
             }
         };
         let describe_batch = move |infos| {
-            let connection = self.clone();
-            async move { Ok(connection.describe_objects(infos).await) }
+            let (connection, address_snapshot) = (self.clone(), address_snapshot.clone());
+            async move { Ok(connection.describe_listing(infos, &address_snapshot).await) }
         };
         Ok(batches.and_then(describe_batch).boxed())
     }
@@ -62,39 +61,37 @@ impl Connection {
     /// `/`. It seeks past the keys of each such subdirectory.
     pub async fn list_directory(
         &self,
-        Address { owner: owner_name, key: prefix }: Address,
+        source: ReadArgument,
         snapshot: Option<String>,
     ) -> Result<(Vec<ObjectInfo>, Vec<KeyText>)> {
-        let owner = self.resolve_owner(Some(&owner_name)).await?;
-        let (mut objects, mut directories) = (Vec::new(), Vec::<KeyText>::new());
-        let (mut range, mut limit) = (KeyRange::prefix(prefix.as_bytes()), MIN_DIRECTORY_SCAN_KEYS);
-        loop {
-            let (previous_entry_count, mut key_count) = (objects.len() + directories.len(), 0);
-            let mut batches =
-                self.list_range(owner, range.clone(), limit as u64, snapshot.as_deref()).await?;
-            while let Some(infos) = batches.try_next().await? {
-                key_count += infos.len();
-                for info in infos {
-                    let suffix = &info.key().name()[prefix.name().len()..];
-                    let Some(index) = suffix.iter().position(|&byte| byte == b'/') else {
-                        range.start = [info.key().as_bytes(), &[0]].concat();
-                        objects.push(info);
-                        continue;
-                    };
-                    let directory = &info.key().name()[..=prefix.name().len() + index];
-                    if directories.last().is_none_or(|KeyText(last)| last != directory) {
-                        range.start = [prefix.as_bytes(), &suffix[..index], &[b'/' + 1]].concat();
-                        directories.push(KeyText(directory.into()));
-                    }
-                }
+        let address_snapshot = source.0.snapshot.clone();
+        let (Address { owner, key: prefix }, snapshot) = source.resolve_snapshot(snapshot)?;
+        let owner = self.resolve_owner(Some(&owner)).await?;
+        let view = match snapshot {
+            Some(name) => ObjectView::Snapshot(self.open_snapshot(owner, &name).await?),
+            None => ObjectView::Current { client: Box::new(self.client.clone()), owner },
+        };
+        let mut entries = view.list_directory(&prefix, &KeyRange::prefix(prefix.as_bytes()), 1);
+        let (mut objects, mut directories) = (Vec::new(), Vec::new());
+        while let Some(entry) = entries.try_next().await? {
+            match entry {
+                DirectoryEntry::Object(info) => objects.push(*info),
+                DirectoryEntry::Directory(key) => directories.push(KeyText(key.name().into())),
             }
-            if key_count < limit {
-                return Ok((self.describe_objects(objects).await, directories));
-            }
-            // A round trip costs about as much as reading this many keys per entry.
-            limit = (objects.len() + directories.len() - previous_entry_count) * MIN_DIRECTORY_SCAN_KEYS;
-            limit = limit.min(MAX_DIRECTORY_SCAN_KEYS);
         }
+        Ok((self.describe_listing(objects, &address_snapshot).await, directories))
+    }
+
+    async fn describe_listing(
+        &self,
+        infos: Vec<jesper_client::ObjectInfo>,
+        address_snapshot: &Option<String>,
+    ) -> Vec<ObjectInfo> {
+        self.describe_objects(infos)
+            .await
+            .into_iter()
+            .map(|info| info.with_address_snapshot(address_snapshot))
+            .collect()
     }
 
     async fn list_range(

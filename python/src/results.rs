@@ -30,6 +30,8 @@ pub struct ObjectInfo {
     size: u64,
     #[pyo3(get)]
     pub version: u64,
+    /// The snapshot that the call's address has named. `address` repeats it, so that it selects the same version.
+    address_snapshot: Option<String>,
     #[pyo3(get)]
     counter: (u64, u64, u64),
     modified_at: u64,
@@ -77,10 +79,15 @@ pub struct Pieces(pub Vec<Bytes>);
 pub struct Dataclass<T>(pub &'static str, pub T);
 
 impl ObjectInfo {
+    pub fn with_address_snapshot(self, snapshot: &Option<String>) -> Self {
+        Self { address_snapshot: snapshot.clone(), ..self }
+    }
+
     pub fn new(origin: Arc<Origin>, info: jesper_client::ObjectInfo) -> Self {
         let (counter, header) = (info.header.counter, info.header);
         Self {
             origin,
+            address_snapshot: None,
             trimmed_before: header.get_trimmed_before(),
             key: header.key,
             size: info.size,
@@ -144,8 +151,15 @@ impl ObjectInfo {
 
     #[getter]
     fn get_address<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyString>> {
-        let parts =
-            [self.origin.owner.as_bytes(), b":", self.key.namespace().as_bytes(), b"/", self.key.name()];
+        let snapshot = self.address_snapshot.as_ref().map(|name| format!("@{name}")).unwrap_or_default();
+        let parts = [
+            self.origin.owner.as_bytes(),
+            b":",
+            self.key.namespace().as_bytes(),
+            snapshot.as_bytes(),
+            b"/",
+            self.key.name(),
+        ];
         decode_key_text(py, &parts.concat())
     }
 
@@ -274,9 +288,10 @@ pub fn describe_snapshot(
     info: SnapshotInfo,
     membership: &Membership,
 ) -> impl crate::operation::IntoOutput + use<> {
-    let SnapshotInfo { owner, name, root, namespace, record_count, byte_count, created_at, .. } = info;
+    let SnapshotInfo { owner, name, root, namespace, prefix, record_count, byte_count, created_at, .. } =
+        info;
     let (owner, root, created) = (membership.get_lab_name(&owner), hex::encode(root), clamp_time(created_at));
-    Dataclass("SnapshotInfo", (owner, name, root, namespace, record_count, byte_count, created))
+    Dataclass("SnapshotInfo", (owner, name, root, namespace, record_count, byte_count, created, prefix))
 }
 
 fn clamp_time(time: SystemTime) -> SystemTime {

@@ -4,14 +4,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use jesper_client::{Client, Visibility};
+use jesper_client::{Client, ReadAddress, Visibility};
 use jesper_types::ClientConfig;
 use pyo3::prelude::*;
 
-use crate::arguments::{AddressArgument, PutArguments, Slice, Value, parse_seconds};
+use crate::arguments::{AddressArgument, PutArguments, ReadArgument, Slice, Value, parse_seconds};
 use crate::batch::{StartOrder, ValueSize, run_batch};
 use crate::connection::{Connection, Selection};
-use crate::error::Result;
+use crate::error::{Failure, Result};
 use crate::jobs::Jobs;
 use crate::listing::Bounds;
 use crate::operation::{IntoOutput, Operation};
@@ -105,11 +105,12 @@ impl Session {
 
     fn stage_copy(
         &self,
-        source: AddressArgument,
+        source: ReadArgument,
         selection: Selection,
         destination: AddressArgument,
     ) -> Result<Operation> {
-        self.create_operation(|connection| connection.stage_copy(source.0, selection, destination.0))
+        let (source, selection) = selection.with_source(source)?;
+        self.create_operation(|connection| connection.stage_copy(source, selection, destination.0))
     }
 
     /// Fails unless `address` is in an existing namespace of the client's own lab.
@@ -164,26 +165,35 @@ impl Session {
 
     fn get(
         &self,
-        address: AddressArgument,
+        address: ReadArgument,
         selection: Selection,
         slice: Slice,
         proof: Option<PathBuf>,
     ) -> Result<Operation> {
         self.create_limited_operation(ValueSize::Unknown, async move |connection| {
-            connection.get_value(address.0, &selection, slice, proof).await
+            connection.get_value(address.0, selection, slice, proof).await
         })
     }
 
     fn get_many(&self, addresses: &Bound<PyAny>, selection: Selection) -> PyResult<Operation> {
         let connection = self.0.get()?.clone();
+        let items = extract_items(addresses, |address| {
+            let ReadArgument(ReadAddress { address, snapshot }) = address.extract()?;
+            Ok((address, snapshot))
+        })?;
+        let has_snapshot = items.iter().any(|(_, snapshot)| snapshot.is_some());
         Ok(Operation::new(run_batch(
             connection,
-            extract_addresses(addresses)?,
-            selection.get_start_order(),
-            |()| ValueSize::Unknown,
-            move |connection, address, ()| {
+            items,
+            if has_snapshot { StartOrder::ByKey } else { selection.get_start_order() },
+            |_| ValueSize::Unknown,
+            move |connection, address, snapshot| {
                 let selection = selection.clone();
-                async move { connection.get_value(address, &selection, Slice::default(), None).await }
+                async move {
+                    connection
+                        .get_value(ReadAddress { address, snapshot }, selection, Slice::default(), None)
+                        .await
+                }
             },
         )))
     }
@@ -191,14 +201,15 @@ impl Session {
     fn get_stream(
         &self,
         py: Python,
-        address: AddressArgument,
+        address: ReadArgument,
         selection: Selection,
         slice: Slice,
         proof: Option<PathBuf>,
     ) -> PyResult<Stream> {
         let connection = self.0.get()?.clone();
+        let (address, selection) = selection.with_source(address)?;
         let open_stream = async move {
-            let object = connection.open_object(&address.0, &selection, proof).await?;
+            let object = connection.open_object(&address, &selection, proof).await?;
             let pieces = object.stream_range(slice.resolve_range(object.info.size));
             let pieces = pieces.try_filter(|piece| std::future::ready(!piece.is_empty()));
             let is_stale = object.is_stale;
@@ -211,19 +222,23 @@ impl Session {
 
     fn open_reader(
         &self,
-        address: AddressArgument,
+        address: ReadArgument,
         selection: Selection,
         proof: Option<PathBuf>,
     ) -> Result<Operation> {
+        let (address, selection) = selection.with_source(address)?;
         self.create_limited_operation(ValueSize::Unknown, async move |connection| {
-            let object = connection.open_object(&address.0, &selection, proof).await?;
+            let object = connection.open_object(&address, &selection, proof).await?;
             Ok(Reader::new(connection, object).await)
         })
     }
 
-    fn stat(&self, address: AddressArgument, snapshot: Option<String>) -> Result<Operation> {
+    fn stat(&self, address: ReadArgument, snapshot: Option<String>) -> Result<Operation> {
+        let address_snapshot = address.0.snapshot.clone();
+        let (address, snapshot) = address.resolve_snapshot(snapshot)?;
         self.create_limited_operation(ValueSize::Known(0), async move |connection| {
-            Ok(connection.describe_object(connection.read_info(address.0, snapshot).await?).await)
+            let info = connection.describe_object(connection.read_info(address, snapshot).await?).await;
+            Ok(info.with_address_snapshot(&address_snapshot))
         })
     }
 
@@ -248,18 +263,18 @@ impl Session {
     fn list_prefix(
         &self,
         py: Python,
-        prefix: AddressArgument,
+        prefix: ReadArgument,
         bounds: Bounds,
         snapshot: Option<String>,
         proof: Option<PathBuf>,
     ) -> PyResult<Stream> {
-        let batches = self.0.get()?.clone().list_prefix(prefix.0, bounds, snapshot, proof);
+        let batches = self.0.get()?.clone().list_prefix(prefix, bounds, snapshot, proof);
         Stream::new(py, batches.try_flatten_stream())
     }
 
-    fn list_directory(&self, prefix: AddressArgument, snapshot: Option<String>) -> Result<Operation> {
+    fn list_directory(&self, prefix: ReadArgument, snapshot: Option<String>) -> Result<Operation> {
         self.create_operation(async move |connection| {
-            Ok(Dataclass("Directory", connection.list_directory(prefix.0, snapshot).await?))
+            Ok(Dataclass("Directory", connection.list_directory(prefix, snapshot).await?))
         })
     }
 
@@ -316,9 +331,19 @@ impl Session {
         })
     }
 
-    fn create_snapshot(&self, name: String, namespace: Option<String>) -> Result<Operation> {
+    fn create_snapshot(
+        &self,
+        name: String,
+        namespace: Option<String>,
+        prefix: Option<String>,
+    ) -> Result<Operation> {
+        let scope = match (namespace, prefix) {
+            (None, Some(_)) => return Err(Failure::from_invalid_argument("prefix needs a namespace")),
+            (Some(namespace), Some(prefix)) => Some(format!("{namespace}/{prefix}")),
+            (namespace, None) => namespace,
+        };
         self.create_operation(async move |connection| {
-            let info = connection.client.create_snapshot(&name, namespace.as_deref()).await?;
+            let info = connection.client.create_snapshot(&name, scope.as_deref()).await?;
             Ok(describe_snapshot(info, &connection.client.records().get_membership()))
         })
     }

@@ -18,7 +18,7 @@ def test_examples_run(pool, tmp_path, monkeypatch, page):
     exec("\n".join(examples), {})  # noqa: S102
 
 
-@pytest.mark.parametrize("page", ["pipelines.md"])
+@pytest.mark.parametrize("page", ["organizing.md", "pipelines.md", "reproducing.md"])
 def test_guide_commands_run(tmp_path, page):
     text = (Path(__file__).parents[2] / "docs/guide" / page).read_text()
     blocks = re.findall(r"```(sh|python)\n(.*?)```", text, re.DOTALL)

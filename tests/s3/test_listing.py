@@ -65,7 +65,7 @@ def test_bucket_life_cycle(s3, bucket, target):
     for operation in [s3.get_object, s3.put_object]:
         with expect_error(404, "NoSuchBucket"):
             operation(**target)
-    for name in ["_chunks", "lab-00._receipts", "a.b.c"]:
+    for name in ["_chunks", "lab-00._receipts", "a.b."]:
         with expect_error(400, "InvalidBucketName"):
             list_keys(s3, name)
 

@@ -13,6 +13,7 @@ mod range_marks;
 mod records;
 mod snapshots;
 mod verified;
+mod views;
 
 pub use authors::AuthorNames;
 pub use error::{Error, NodeOutcome, NodeOutcomes, Result, Violation};
@@ -22,3 +23,4 @@ pub use proof_file::*;
 pub use records::*;
 pub use snapshots::*;
 pub use verified::Verified;
+pub use views::*;

@@ -1,6 +1,6 @@
 //! The set of a job's task indexes, in Slurm's `--array` syntax: `0-99`, `1,5,7` or `0-99:10`.
 
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -73,6 +73,17 @@ impl FromStr for TaskArray {
     }
 }
 
+impl fmt::Display for TaskArray {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let ranges = self.0.iter().map(|IndexRange { first, last, step }| match step.get() {
+            1 if first == last => first.to_string(),
+            1 => format!("{first}-{last}"),
+            _ => format!("{first}-{last}:{step}"),
+        });
+        formatter.write_str(&Vec::from_iter(ranges).join(","))
+    }
+}
+
 fn parse_range(text: &str) -> Option<IndexRange> {
     let (bounds, step) = text.split_once(':').unwrap_or((text, "1"));
     let (first, last) = bounds.split_once('-').unwrap_or((bounds, bounds));
@@ -91,6 +102,7 @@ mod tests {
     #[test]
     fn count_and_membership_match_the_listed_indexes() {
         let array: TaskArray = "20-29:4, 1,5-7".parse().unwrap();
+        assert_eq!(array.to_string(), "1,5-7,20-29:4");
         let expected = [1, 5, 6, 7, 20, 24, 28];
         assert_eq!(Vec::from_iter(array.list_indexes()), expected);
         assert_eq!(Vec::from_iter((0..40).filter(|&index| array.contains(index))), expected);

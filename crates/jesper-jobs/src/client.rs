@@ -370,7 +370,7 @@ impl JobClient {
             .await?)
     }
 
-    async fn read_summary(&self, id: JobId) -> Result<JobSummary> {
+    pub(crate) async fn read_summary(&self, id: JobId) -> Result<JobSummary> {
         let summary = self.store.read_record(JobRecord::Summary(id)).await?;
         Ok(summary.ok_or_else(|| JobError::NotFound(format!("no job has the id {id}")))?.0)
     }

@@ -152,7 +152,7 @@ impl InputSelection {
         max_count: u64,
     ) -> Result<Vec<PinnedFile>> {
         let range = KeyRange::prefix([source.address.key.as_bytes(), separator.as_bytes()].concat());
-        let files: Vec<_> = (client.open_view(source).await?.list(range))
+        let files: Vec<_> = (client.open_view(source).await?.list(range, u64::MAX))
             .try_filter(|info| ready(info.size > 0 || !is_directory(info.key())))
             .take(max_count as usize + 1)
             .map_err(JobError::from)
@@ -171,14 +171,20 @@ impl InputSelection {
 
     /// The file's path is the record's key after the last `/` of `source`.
     fn pin_record(&self, source: &ReadAddress, info: ObjectInfo) -> Result<PinnedFile> {
-        if info.is_private() {
-            info.get_record_key().ok_or_else(|| ObjectError::NoDataKey(info.key().clone()))?;
-            self.require_consent(source)?;
-        }
+        self.require_access(source, &info)?;
         let directory_length =
             source.address.key.name().iter().rposition(|&byte| byte == b'/').map_or(0, |index| index + 1);
         let path = decode_file_name(&info.key().name()[directory_length..])?;
         Ok(create_pinned_file(path, info))
+    }
+
+    /// Fails if workers would need a key that this client lacks, or that the user has not consented to reveal.
+    pub fn require_access(&self, source: &ReadAddress, info: &ObjectInfo) -> Result<()> {
+        if !info.is_private() {
+            return Ok(());
+        }
+        info.get_record_key().ok_or_else(|| ObjectError::NoDataKey(info.key().clone()))?;
+        self.require_consent(source)
     }
 
     fn require_consent(&self, private_source: &ReadAddress) -> Result<()> {

@@ -89,9 +89,13 @@ pub(crate) async fn prepare_job(
         array: request.array.clone(),
         reveals_private_inputs: request.reveal_private_inputs || !labs.is_empty(),
     };
-    let pins = match predecessors.are_completed {
-        true => Some(selection.pin_inputs(&store.client).await?),
-        false => selection.check_namespaces(&store.client).await.map(|()| None)?,
+    let pins = match &request.manifest {
+        Some(_) if !predecessors.ids.is_empty() => {
+            return Err(JobError::Invalid("--manifest fixes the inputs, so it excludes --after".into()));
+        }
+        Some(manifest) => Some(manifest.pin_inputs(&store.client, &selection).await?),
+        None if predecessors.are_completed => Some(selection.pin_inputs(&store.client).await?),
+        None => selection.check_namespaces(&store.client).await.map(|()| None)?,
     };
     let array = builder.select_deferred_array(&selection);
     builder.check_job_size(pins.as_ref().map_or(&array, |pins| &pins.array).count_tasks()).await?;

@@ -1,7 +1,8 @@
 //! Buckets: `NAMESPACE` is one of this lab's namespaces, and `OWNER.NAMESPACE` another lab's shared one.
+//! With the suffix `@SNAPSHOT` a bucket is that snapshot. boto3 refuses an `@`, so `OWNER.NAMESPACE.SNAPSHOT` is one too.
 
 use hyper::HeaderMap;
-use jesper_client::{ObjectError, Visibility};
+use jesper_client::{ObjectError, ObjectView, Snapshot, Visibility};
 use jesper_types::{Key, LabId};
 use s3s::dto::{self, ListBucketsInput, ListBucketsOutput};
 use s3s::validation::NameValidation;
@@ -17,6 +18,7 @@ pub(crate) struct BucketNames;
 pub(crate) struct Bucket {
     pub owner: LabId,
     pub namespace: String,
+    pub snapshot: Option<String>,
 }
 
 impl NameValidation for BucketNames {
@@ -32,20 +34,42 @@ impl Bucket {
 }
 
 impl Gateway {
-    /// Returns a bucket that exists and that this lab may read. A visibility never changes, so it is cached.
-    pub async fn open_bucket(&self, name: &str) -> S3Result<Bucket> {
+    /// Returns a bucket that exists and that this lab may read, with its objects.
+    pub async fn open_view(&self, name: &str) -> S3Result<(Bucket, ObjectView)> {
         let bucket = self.resolve_bucket(name).await?;
+        let view = match &bucket.snapshot {
+            Some(snapshot_name) => ObjectView::Snapshot(self.open_snapshot(&bucket, snapshot_name).await?),
+            None => {
+                self.check_namespace(name, &bucket).await?;
+                ObjectView::Current { client: Box::new(self.client.clone()), owner: bucket.owner }
+            }
+        };
+        Ok((bucket, view))
+    }
+
+    async fn open_snapshot(&self, bucket: &Bucket, name: &str) -> S3Result<Snapshot> {
+        let snapshot = Box::pin(self.snapshots.open_snapshot(&self.client, bucket.owner, name)).await?;
+        match snapshot.info().namespace.as_ref().filter(|namespace| **namespace != bucket.namespace) {
+            Some(namespace) => {
+                Err(s3_error!(NoSuchBucket, "snapshot {name:?} covers only namespace {namespace}"))
+            }
+            None => Ok(snapshot),
+        }
+    }
+
+    /// A visibility never changes, so it is cached.
+    async fn check_namespace(&self, name: &str, bucket: &Bucket) -> S3Result<()> {
         if bucket.owner == self.client.lab() {
             self.client.get_visibility(&bucket.namespace).await.map_s3_error()?;
-        } else if !self.shared_buckets.read().await.contains(&bucket) {
+        } else if !self.shared_buckets.read().await.contains(bucket) {
             self.check_bucket(name).await?;
             self.shared_buckets.write().await.insert(bucket.clone());
         }
-        Ok(bucket)
+        Ok(())
     }
 
     pub async fn open_own_bucket(&self, name: &str) -> S3Result<Bucket> {
-        self.require_ownership(self.open_bucket(name).await?)
+        self.require_ownership(self.open_view(name).await?.0)
     }
 
     pub async fn build_own_key(&self, bucket_name: &str, name: impl AsRef<[u8]>) -> S3Result<Key> {
@@ -65,7 +89,11 @@ impl Gateway {
 
     /// Checks with a fresh read that the bucket exists and that this lab may read it.
     pub async fn check_bucket(&self, name: &str) -> S3Result<()> {
-        let Bucket { owner, namespace } = self.resolve_bucket(name).await?;
+        let bucket = self.resolve_bucket(name).await?;
+        if let Some(snapshot_name) = &bucket.snapshot {
+            return self.open_snapshot(&bucket, snapshot_name).await.map(drop);
+        }
+        let Bucket { owner, namespace, .. } = bucket;
         let visibility = self.client.read_visibility(owner, &namespace).await.map_s3_error()?;
         if owner != self.client.lab() && visibility == Visibility::Private {
             return Err(s3_error!(AccessDenied, "bucket {name} is another lab's private namespace"));
@@ -75,7 +103,7 @@ impl Gateway {
 
     /// Creates a private namespace, unless the name exists with either visibility.
     pub async fn create_namespace(&self, name: &str, headers: &HeaderMap) -> S3Result<()> {
-        let Bucket { owner, namespace } = self.require_ownership(self.resolve_bucket(name).await?)?;
+        let Bucket { owner, namespace, .. } = self.require_ownership(self.resolve_bucket(name).await?)?;
         let result = match self.client.get_namespace(owner, &namespace).await {
             Err(ObjectError::NamespaceNotFound(_)) => {
                 self.client.create_namespace(&namespace, Visibility::Private).await
@@ -122,22 +150,25 @@ impl Gateway {
     }
 
     async fn resolve_bucket(&self, name: &str) -> S3Result<Bucket> {
-        let (owner_name, namespace) = split_name(name)?;
+        let (owner_name, namespace, snapshot) = split_name(name)?;
         let owner = match owner_name {
             Some(owner_name) => self.client.records().resolve_lab(owner_name).await.map_s3_error()?,
             None => self.client.lab(),
         };
         // A client takes two names for two buckets, so a move between them would delete the objects.
-        if owner_name.is_some() && owner == self.client.lab() {
+        if owner_name.is_some() && snapshot.is_none() && owner == self.client.lab() {
             return Err(s3_error!(
                 AccessDenied,
                 "bucket {name} belongs to this gateway's lab, so its name is {namespace}"
             ));
         }
-        Ok(Bucket { owner, namespace: namespace.into() })
+        Ok(Bucket { owner, namespace: namespace.into(), snapshot: snapshot.map(String::from) })
     }
 
     fn require_ownership(&self, bucket: Bucket) -> S3Result<Bucket> {
+        if let Some(name) = &bucket.snapshot {
+            return Err(s3_error!(AccessDenied, "snapshot {name:?} is read-only"));
+        }
         if bucket.owner != self.client.lab() {
             return Err(s3_error!(
                 AccessDenied,
@@ -149,11 +180,20 @@ impl Gateway {
     }
 }
 
-fn split_name(name: &str) -> S3Result<(Option<&str>, &str)> {
-    let (owner, namespace) =
-        name.split_once('.').map_or((None, name), |(owner, namespace)| (Some(owner), namespace));
-    if namespace.starts_with('_') || Key::new(namespace, "").is_err() {
+pub(crate) fn is_snapshot_name(bucket_name: &str) -> bool {
+    matches!(split_name(bucket_name), Ok((_, _, Some(_))))
+}
+
+/// Returns the owner, the namespace and the snapshot.
+fn split_name(name: &str) -> S3Result<(Option<&str>, &str, Option<&str>)> {
+    let (owner, rest) = match name.split_once('.') {
+        Some((owner, rest)) if !owner.contains('@') => (Some(owner), rest),
+        _ => (None, name),
+    };
+    let (namespace, snapshot) =
+        rest.split_once(['@', '.']).map_or((rest, None), |(namespace, snapshot)| (namespace, Some(snapshot)));
+    if snapshot == Some("") || namespace.starts_with('_') || Key::new(namespace, "").is_err() {
         return Err(s3_error!(InvalidBucketName, "bucket {name:?} names a reserved or invalid namespace"));
     }
-    Ok((owner, namespace))
+    Ok((owner, namespace, snapshot))
 }

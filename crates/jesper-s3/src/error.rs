@@ -15,13 +15,30 @@ impl<T, E: Into<ObjectError>> IntoS3Result<T> for Result<T, E> {
     }
 }
 
+/// An error that several requests can return.
+#[derive(Clone)]
+pub(crate) struct SharedError(S3ErrorCode, String);
+
+impl From<ObjectError> for SharedError {
+    fn from(error: ObjectError) -> Self {
+        let error = convert_error(error);
+        Self(error.code().clone(), error.message().unwrap_or_default().into())
+    }
+}
+
+impl From<SharedError> for S3Error {
+    fn from(SharedError(code, message): SharedError) -> Self {
+        Self::with_message(code, message)
+    }
+}
+
 fn convert_error(error: ObjectError) -> S3Error {
     let message = error.to_string().replace(char::is_control, " ");
     let code = match error {
         // An error of the request body passes through the client as an I/O error.
         ObjectError::Io(error) => return error.downcast().unwrap_or_else(S3Error::internal_error),
         ObjectError::Missing { .. } => S3ErrorCode::NoSuchKey,
-        ObjectError::NamespaceNotFound(_) => S3ErrorCode::NoSuchBucket,
+        ObjectError::NamespaceNotFound(_) | ObjectError::SnapshotNotFound(_) => S3ErrorCode::NoSuchBucket,
         ObjectError::UploadNotOpen(_) => S3ErrorCode::NoSuchUpload,
         ObjectError::NamespaceNotEmpty(_) => S3ErrorCode::BucketNotEmpty,
         ObjectError::VisibilityConflict { .. } => S3ErrorCode::BucketAlreadyExists,

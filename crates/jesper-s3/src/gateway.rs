@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use jesper_client::Client;
+use jesper_client::{Client, SnapshotCache};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 use tokio::sync::RwLock;
@@ -11,7 +11,7 @@ use crate::allowlist::{BUCKET_ELEMENTS, COMPLETION_ELEMENTS, DELETE_ELEMENTS};
 use crate::binary_keys::get_key_name;
 use crate::buckets::Bucket;
 use crate::checksums::{list_requested_algorithms, verify_checksums};
-use crate::error::IntoS3Result;
+use crate::error::{IntoS3Result, SharedError};
 use crate::keep_alive::{ResponseKind, allow_early_response};
 use crate::xml_body::verify_xml_body;
 
@@ -19,13 +19,14 @@ pub(crate) struct Gateway {
     pub client: Client,
     /// The other labs' buckets that were proved to be shared.
     pub shared_buckets: RwLock<HashSet<Bucket>>,
+    pub snapshots: SnapshotCache<SharedError>,
 }
 
 type Response<T> = S3Result<S3Response<T>>;
 
 impl Gateway {
     pub fn new(client: Client) -> Self {
-        Self { client, shared_buckets: RwLock::default() }
+        Self { client, shared_buckets: RwLock::default(), snapshots: SnapshotCache::default() }
     }
 }
 

@@ -18,7 +18,6 @@ mod keep_alive;
 mod listing;
 mod multipart;
 mod read;
-mod scan;
 mod server;
 mod write;
 mod xml_body;

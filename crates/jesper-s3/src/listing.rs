@@ -5,7 +5,7 @@
 
 use futures::TryStreamExt;
 use hyper::HeaderMap;
-use jesper_client::ObjectInfo;
+use jesper_client::{Group, ObjectInfo, scan_groups};
 use jesper_types::{Key, KeyRange};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use s3s::dto::{
@@ -18,7 +18,6 @@ use s3s::{S3Result, s3_error};
 use crate::attributes::{get_etag, get_header};
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
-use crate::scan::{Group, scan_groups};
 
 const MAX_PAGE_ENTRIES: usize = 1000;
 const INVALID_XML_TEXT: &str = "\u{1}";
@@ -110,7 +109,7 @@ impl Gateway {
         let page = self.scan_bucket(&input.bucket, &selection, &marker).await?;
         let owner = match input.fetch_owner {
             Some(true) => {
-                let lab = self.open_bucket(&input.bucket).await?.owner;
+                let lab = self.open_view(&input.bucket).await?.0.owner;
                 let name = self.client.records().get_membership().get_lab_name(&lab);
                 Some(Owner { id: Some(name.clone()), display_name: Some(name) })
             }
@@ -192,13 +191,13 @@ impl Gateway {
         selection: &Selection<'_>,
         marker: &[u8],
     ) -> S3Result<Page<ObjectInfo>> {
-        let bucket = self.open_bucket(bucket_name).await?;
+        let (bucket, view) = self.open_view(bucket_name).await?;
         let read_groups = |range, key_count: usize| {
             let to_group = |info: ObjectInfo| Group {
                 keys: selection.build_group(&bucket.namespace, info.key().name()),
                 item: info,
             };
-            self.client.list(bucket.owner, range, key_count as u64).map_ok(to_group).try_collect()
+            view.list(range, key_count as u64).map_ok(to_group).try_collect()
         };
         let range = selection.build_range(&bucket.namespace, marker);
         let scan = scan_groups(range, selection.limit, !selection.delimiter.is_empty(), read_groups)

@@ -87,8 +87,7 @@ impl Gateway {
             }
         };
         let body = HashedBody::new(stream_bytes(&source, bytes), &list_part_algorithms(&upload, &headers)?);
-        let is_in_place = (source.info.owner, source.info.key()) == (self.client.lab(), upload.key());
-        let source_version = is_in_place.then_some(source.info.header.version);
+        let source_version = self.find_in_place_version(&input.copy_source, &source, upload.key());
         let (part, mut digests) = stage_part(&upload, input.part_number, body).await?;
         digests.extend(source_version.map(|version| (SOURCE_VERSION.into(), version.to_string())));
         save_part(part, input.part_number, digests.clone()).await?;

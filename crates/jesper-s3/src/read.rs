@@ -7,7 +7,8 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use hyper::header::{CACHE_CONTROL, ETAG, EXPIRES};
 use hyper::{HeaderMap, Uri};
-use jesper_client::{Object, ObjectInfo};
+use jesper_client::{MissingState, Object, ObjectError, ObjectInfo};
+use jesper_types::Key;
 use s3s::dto::{
     self, CopySource, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob,
 };
@@ -18,6 +19,7 @@ use crate::attributes::{
     build_checksum_headers, build_content_headers, get_etag, get_parameter, get_user_metadata,
 };
 use crate::binary_keys::get_key_name;
+use crate::buckets::is_snapshot_name;
 use crate::conditions::check_read_conditions;
 use crate::copy_source::parse_copy_source;
 use crate::error::IntoS3Result;
@@ -71,9 +73,16 @@ impl Gateway {
         Ok(object)
     }
 
+    /// Returns the version that a copy to `key` has read, if `object` was that key's current value.
+    pub fn find_in_place_version(&self, source: &CopySource, object: &Object, key: &Key) -> Option<u64> {
+        let is_current = parse_copy_source(source).is_ok_and(|(bucket, _)| !is_snapshot_name(bucket));
+        let is_in_place = is_current && (object.info.owner, object.info.key()) == (self.client.lab(), key);
+        is_in_place.then_some(object.info.header.version)
+    }
+
     pub async fn get_object_info(&self, bucket_name: &str, name: &[u8]) -> S3Result<ObjectInfo> {
-        let bucket = self.open_bucket(bucket_name).await?;
-        self.client.get_info(bucket.owner, &bucket.build_key(name)?).await.map_s3_error()
+        let (bucket, view) = self.open_view(bucket_name).await?;
+        view.get_info(&bucket.build_key(name)?).await.map_s3_error()
     }
 
     /// Checks the preconditions of a request. Returns its response headers and the selected bytes.
@@ -113,8 +122,16 @@ impl Gateway {
     }
 
     async fn open_object(&self, bucket_name: &str, name: &[u8]) -> S3Result<Object> {
-        let bucket = self.open_bucket(bucket_name).await?;
-        self.client.get(bucket.owner, &bucket.build_key(name)?).await.map_s3_error()
+        let (bucket, view) = self.open_view(bucket_name).await?;
+        match view.get(&bucket.build_key(name)?).await {
+            // zarr and other clients read 404 as an empty value.
+            Err(error @ ObjectError::Missing { state: MissingState::Purged | MissingState::Trimmed, .. })
+                if bucket.snapshot.is_some() =>
+            {
+                Err(s3_error!(InvalidObjectState, "{}", error.to_string().escape_debug()))
+            }
+            result => result.map_s3_error(),
+        }
     }
 }
 

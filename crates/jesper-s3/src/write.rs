@@ -66,11 +66,10 @@ impl Gateway {
             algorithms = list_requested_algorithms(&build_checksum_headers(&source.info.metadata.system))?;
         }
         let body = HashedBody::new(stream_bytes(&source, 0..source.info.size), &algorithms);
-        let is_in_place = (source.info.owner, source.info.key()) == (self.client.lab(), &key);
+        let source_version = self.find_in_place_version(&input.copy_source, &source, &key);
         let save =
             |condition| self.save_body(&key, body, PutOptions { condition, metadata, visibility: None });
-        let (saved, digests) =
-            save_copy(condition, is_in_place.then_some(source.info.header.version), save).await?;
+        let (saved, digests) = save_copy(condition, source_version, save).await?;
         let last_modified =
             Some((SystemTime::UNIX_EPOCH + Duration::from_micros(saved.header.modified_at)).into());
         let result = build_with_checksums!(

@@ -14,3 +14,10 @@ pub fn create_byte_progress(total: Option<u64>) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     bar.with_style(style).with_finish(ProgressFinish::AndClear)
 }
+
+/// Creates a counter of scanned keys, which disappears when it is dropped.
+pub fn create_key_progress() -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{spinner} {human_pos} keys {elapsed}").expect("the template is valid");
+    ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
+}

@@ -12,7 +12,7 @@ use tokio::io::{AsyncWriteExt, DuplexStream};
 use super::SnapshotInfo;
 use super::format::{
     Block, BlockReference, Index, MAX_FRAME_BYTES, MAX_SNAPSHOT_NAME_BYTES, compute_root, find_header_at,
-    is_valid_name, list_scope_ranges, require,
+    is_valid_name, list_scope_ranges, require, split_scope,
 };
 use super::successions::SharedSuccessions;
 use crate::{
@@ -23,17 +23,19 @@ use crate::{
 const MAX_READS_IN_FLIGHT: usize = 256;
 
 impl Client {
-    /// Saves a snapshot of `namespace`, or of all of this lab's namespaces. It holds every write that was
-    /// saved before this call, and exactly one certified state of each shard.
-    pub async fn create_snapshot(&self, name: &str, namespace: Option<&str>) -> ObjectResult<SnapshotInfo> {
+    /// Saves a snapshot of `scope`, which is `NAMESPACE` or `NAMESPACE/DIRECTORY`, or else of all of this lab's
+    /// namespaces. It holds every write that was saved before this call, and exactly one certified state of each shard.
+    pub async fn create_snapshot(&self, name: &str, scope: Option<&str>) -> ObjectResult<SnapshotInfo> {
         if !is_valid_name(name) {
             return Err(ObjectError::InvalidArgument(format!(
                 "snapshot name {name:?} must have 1 to {MAX_SNAPSHOT_NAME_BYTES} bytes and no control character"
             )));
         }
-        if let Some(namespace) = namespace {
-            self.get_namespace(self.lab(), namespace).await?;
-        }
+        let namespace = scope.map(|scope| split_scope(scope).0);
+        let scope = match scope {
+            Some(scope) => Some(self.resolve_scope(scope).await?),
+            None => None,
+        };
         let key = Key::new(SNAPSHOTS_NAMESPACE, name)?;
         if self.get_header(self.lab(), &key).await?.is_some() {
             return Err(ObjectError::SnapshotExists(name.into()));
@@ -44,7 +46,7 @@ impl Client {
             let (writer, reader) = tokio::io::duplex(CHUNK_BYTES);
             let (part, info) = tokio::try_join!(
                 upload.write_part_with_id(compute_snapshot_part_id(namespace), reader),
-                self.write_snapshot_value(name, namespace, writer)
+                self.write_snapshot_value(name, scope.as_deref(), writer)
             )?;
             let saved = upload
                 .complete(&[part], PutOptions { metadata: info.to_metadata(), ..PutOptions::default() })
@@ -57,18 +59,35 @@ impl Client {
         })
     }
 
+    /// Returns the stored form of `scope`. A name is never reused, so a mistyped directory is refused.
+    async fn resolve_scope(&self, scope: &str) -> ObjectResult<String> {
+        let (namespace, directory) = split_scope(scope);
+        self.get_namespace(self.lab(), namespace).await?;
+        if directory.is_empty() {
+            return Ok(namespace.into());
+        }
+        let prefix = format!("{}/", directory.strip_suffix('/').unwrap_or(directory));
+        let range = KeyRange::prefix(Key::new(namespace, &prefix)?.as_bytes());
+        match self.list_headers(self.lab(), range, 1, false).try_next().await? {
+            Some(_) => Ok(format!("{namespace}/{prefix}")),
+            None => Err(ObjectError::InvalidArgument(format!(
+                "no key of namespace {namespace:?} starts with {prefix:?}"
+            ))),
+        }
+    }
+
     async fn write_snapshot_value(
         &self,
         name: &str,
-        namespace: Option<&str>,
+        scope: Option<&str>,
         mut writer: DuplexStream,
     ) -> ObjectResult<SnapshotInfo> {
         let (records, owner) = (self.records(), self.lab());
-        let (mut cuts, mut shared) = (self.read_cuts(namespace).await?, SharedSuccessions::default());
+        let (mut cuts, mut shared) = (self.read_cuts(scope).await?, SharedSuccessions::default());
         let may_lack_chunks = !self.list_chunk_losses().await?.is_empty();
         let (mut blocks, mut offset, mut record_count, mut byte_count) = (Vec::new(), 0, 0, 0u64);
         let mut parts = Vec::new();
-        for scope in list_scope_ranges(namespace) {
+        for scope in list_scope_ranges(scope) {
             let overlapping = cuts.iter().enumerate().filter(|(_, cut)| cut.query.range.overlaps(&scope));
             parts.extend(overlapping.map(|(cut_index, cut)| (cut_index, cut.query.range.intersect(&scope))));
         }
@@ -117,10 +136,9 @@ impl Client {
                 offset += u64::from(length);
             }
         }
-        let namespace = namespace.map(str::to_owned);
         cuts.iter_mut().for_each(|cut| shared.take_lineage(cut));
-        let encoded =
-            Index { owner, namespace: namespace.clone(), cuts, blocks }.encode(records, &shared.successions);
+        let encoded = Index { owner, scope: scope.map(String::from), cuts, blocks }
+            .encode(records, &shared.successions);
         require(encoded.len() as u64 <= MAX_FRAME_BYTES, "its index is too large")?;
         writer.write_all(&encoded).await?;
         let (root, created_at) = (compute_root(&encoded), SystemTime::now());
@@ -128,7 +146,8 @@ impl Client {
             owner,
             name: name.into(),
             root,
-            namespace,
+            namespace: scope.map(|scope| split_scope(scope).0.into()),
+            prefix: scope.map(|scope| split_scope(scope).1.into()).unwrap_or_default(),
             record_count,
             byte_count,
             created_at,
@@ -137,9 +156,9 @@ impl Client {
     }
 
     /// Reads the current head of every shard concurrently, so that the cuts are close in time.
-    async fn read_cuts(&self, namespace: Option<&str>) -> Result<Vec<PageProof>, Error> {
+    async fn read_cuts(&self, scope: Option<&str>) -> Result<Vec<PageProof>, Error> {
         // One read spans the reserved namespaces, so that a shard with keys on both sides of them has one cut.
-        let scopes = list_scope_ranges(namespace);
+        let scopes = list_scope_ranges(scope);
         let span = KeyRange { start: scopes[0].start.clone(), end: scopes[scopes.len() - 1].end.clone() };
         let shards = self.records().list_shards(self.lab(), &span).await?;
         let mut ranges = Vec::from_iter(shards.iter().map(|shard| shard.descriptor.range.intersect(&span)));

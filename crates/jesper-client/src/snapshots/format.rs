@@ -27,7 +27,8 @@ const LEGACY_INDEX_KIND: &str = "snapshot-index";
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Index {
     pub owner: LabId,
-    pub namespace: Option<String>,
+    /// That of [`SnapshotInfo::get_scope`].
+    pub scope: Option<String>,
     /// Per shard, a page whose head is the cut and whose query has the range to which the cut applies.
     pub cuts: Vec<PageProof>,
     pub blocks: Vec<BlockReference>,
@@ -80,11 +81,13 @@ impl SnapshotIndex {
             _ => return Err(create_violation("the index has the wrong type")),
         };
         require(
-            (index.owner, &index.namespace) == (info.owner, &info.namespace),
-            "the index has another owner or namespace",
+            (index.owner, &index.scope) == (info.owner, &info.get_scope()),
+            "the index has another owner, namespace or prefix",
         )?;
         require(
-            index.namespace.as_deref().is_none_or(|namespace| Key::new(namespace, "").is_ok()),
+            info.namespace
+                .as_ref()
+                .map_or(info.prefix.is_empty(), |name| Key::new(name, &info.prefix).is_ok()),
             "its namespace is invalid",
         )?;
         let mut merged: Vec<KeyRange> = Vec::new();
@@ -100,10 +103,7 @@ impl SnapshotIndex {
                 _ => merged.push(block.keys.clone()),
             }
         }
-        require(
-            merged == list_scope_ranges(index.namespace.as_deref()),
-            "the blocks do not tile the key range",
-        )?;
+        require(merged == list_scope_ranges(index.scope.as_deref()), "the blocks do not tile the key range")?;
         let mut verifier = ProofVerifier::for_file(membership, &file)?;
         verifier.add_shared_successions(&successions)?;
         Ok(Self { index, verifier })
@@ -197,12 +197,11 @@ impl SnapshotIndex {
 
     /// Verifies the cut of `block`, and that all blocks of its shard in the same scope range use it.
     fn verify_cut(&self, block: &BlockReference) -> Result<(ProvedPage, Vec<PossibleLoss>), Error> {
-        let Index { cuts, blocks, namespace, .. } = &self.index;
+        let Index { cuts, blocks, scope, .. } = &self.index;
         let cut = cuts.get(block.cut_index as usize).ok_or_else(|| create_violation("a block has no cut"))?;
         let (cut, losses) = self.verify_page(cut.clone())?;
         // Releases up to 0.2.0 read one cut per shard and scope range, which `summarize_cuts` reports.
-        for scope in list_scope_ranges(namespace.as_deref()).iter().filter(|scope| scope.covers(&block.keys))
-        {
+        for scope in list_scope_ranges(scope.as_deref()).iter().filter(|scope| scope.covers(&block.keys)) {
             let shard_blocks = &blocks[self.find_blocks(&cut.shard.descriptor.range.intersect(scope))];
             require(
                 shard_blocks.iter().all(|other| other.cut_index == block.cut_index),
@@ -226,10 +225,17 @@ pub(super) fn compute_root(encoded_index: &[u8]) -> Hash {
     hash_object("jesper.snapshot", &hash_value(encoded_index))
 }
 
-/// Returns the key ranges of `namespace`, or of all namespaces whose names do not start with `_`.
-pub(super) fn list_scope_ranges(namespace: Option<&str>) -> Vec<KeyRange> {
-    match namespace {
-        Some(namespace) => vec![Key::get_namespace_range(namespace)],
+/// Returns the namespace and the key prefix of a `scope` of the form `NAMESPACE[/PREFIX]`.
+pub(super) fn split_scope(scope: &str) -> (&str, &str) {
+    scope.split_once('/').unwrap_or((scope, ""))
+}
+
+/// Returns the key range of `scope`, or those of all namespaces whose names do not start with `_`.
+pub(super) fn list_scope_ranges(scope: Option<&str>) -> Vec<KeyRange> {
+    match scope.map(split_scope) {
+        Some((namespace, prefix)) => {
+            vec![KeyRange::prefix([&Key::get_namespace_range(namespace).start, prefix.as_bytes()].concat())]
+        }
         None => vec![
             KeyRange { start: Vec::new(), end: Some(vec![b'_']) },
             KeyRange { start: vec![b'_' + 1], end: None },

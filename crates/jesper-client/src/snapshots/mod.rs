@@ -1,15 +1,15 @@
-//! Snapshots: named, write-once and citable states of one namespace or of all of a lab's namespaces.
+//! Snapshots: named, write-once and citable states of one namespace, of a directory in it, or of all of a lab's namespaces.
 //!
 //! A snapshot is an ordinary shared object in `_snapshots`. Its value holds certified heads and the proofs
 //! of every record under them, so replicas keep no extra state. Retention spares the versions that it lists.
 
 mod address;
+mod cache;
 mod create;
 mod export;
 mod format;
 mod successions;
 mod verify;
-mod view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 pub use address::ReadAddress;
+pub use cache::SnapshotCache;
 pub use export::{EXPORT_FORMAT, ExportSummary};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -25,7 +26,6 @@ use jesper_types::{Hash, Key, KeyRange, LabId, RecordHeader, SNAPSHOTS_NAMESPACE
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 pub use verify::{ExportReader, ExportedObject};
-pub use view::ObjectView;
 
 use self::format::SnapshotIndex;
 use crate::{Client, Metadata, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
@@ -46,6 +46,8 @@ pub struct SnapshotInfo {
     pub root: Hash,
     /// `None` for a snapshot of all of the owner's namespaces.
     pub namespace: Option<String>,
+    /// The snapshot has only the keys of `namespace` with this prefix. It is empty or ends with `/`.
+    pub prefix: String,
     pub record_count: u64,
     pub byte_count: u64,
     pub created_at: SystemTime,
@@ -153,7 +155,7 @@ impl Snapshot {
         Ok(names)
     }
 
-    /// Lists the objects of `range` in this snapshot, in key order. The snapshot must cover `range`.
+    /// Lists the objects of `range` in this snapshot, in key order. The snapshot must cover the namespace of `range`.
     pub fn list(&self, range: KeyRange) -> BoxStream<'static, ObjectResult<ObjectInfo>> {
         if !format::list_scope_ranges(self.info().namespace.as_deref())
             .iter()
@@ -219,6 +221,12 @@ impl Snapshot {
 }
 
 impl SnapshotInfo {
+    /// Returns `NAMESPACE` or `NAMESPACE/PREFIX`, or `None` for a snapshot of all namespaces.
+    pub fn get_scope(&self) -> Option<String> {
+        let namespace = self.namespace.as_ref()?;
+        Some(if self.prefix.is_empty() { namespace.clone() } else { format!("{namespace}/{}", self.prefix) })
+    }
+
     fn from_object(info: &ObjectInfo) -> ObjectResult<Self> {
         let system = &info.metadata.system;
         let parse = || {
@@ -227,6 +235,7 @@ impl SnapshotInfo {
                 name: String::from_utf8_lossy(info.key().name()).into(),
                 root: hex::FromHex::from_hex(system.get("root")?).ok()?,
                 namespace: system.get("namespace").cloned(),
+                prefix: system.get("prefix").cloned().unwrap_or_default(),
                 record_count: system.get("record-count")?.parse().ok()?,
                 byte_count: system.get("byte-count")?.parse().ok()?,
                 created_at: info.get_modified_time(),
@@ -246,6 +255,7 @@ impl SnapshotInfo {
         ];
         let entries =
             entries.into_iter().chain(self.namespace.clone().map(|namespace| ("namespace", namespace)));
+        let entries = entries.chain((!self.prefix.is_empty()).then(|| ("prefix", self.prefix.clone())));
         Metadata {
             system: entries.map(|(name, value)| (name.to_owned(), value)).collect(),
             ..Metadata::default()

@@ -12,14 +12,15 @@ use toml::{
 
 use super::directives::{Directives, parse_directives};
 use crate::{
-    JobError, JobInput, JobRequest, ProgramSource, Result, SchedulingOptions, TaskArray, Verification,
+    JobError, JobInput, JobManifest, JobRequest, ProgramSource, Result, SchedulingOptions, TaskArray,
+    Verification,
     program::read_script_header,
     sandbox::{TaskLimits, TaskResources},
     spec::MAX_OUTPUT_BYTES,
 };
 
 /// The keys of a job file whose values are relative to that file.
-const PATH_KEYS: [&str; 4] = ["program", "file", "environment", "validator"];
+const PATH_KEYS: [&str; 5] = ["program", "file", "environment", "validator", "manifest"];
 /// The flags that take no value.
 const SWITCHES: [&str; 3] = ["--discard-files", "--reveal-private-inputs", "--skip-existing"];
 
@@ -100,6 +101,9 @@ pub struct JobDefinition {
     /// Program that reads each output on stdin and accepts it with exit status 0, instead of reruns
     #[arg(long, value_name = "FILE", conflicts_with = "verify")]
     validator: Option<PathBuf>,
+    /// Input versions and output hashes from `job export`; --wait compares the outputs with them
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
     /// Accept a task that leaves files in its working directory or in $HOME, without saving them
     #[arg(long)]
     discard_files: bool,
@@ -128,7 +132,7 @@ impl JobDefinition {
     /// Also returns whether a flag or a job file sets `--max-output`.
     fn build_request(self, warnings: &mut Vec<String>) -> Result<(JobRequest, bool)> {
         let mut has_output_limit = self.max_output.is_some();
-        let base = match (&self.program, &self.wrap) {
+        let mut base = match (&self.program, &self.wrap) {
             (Some(path), _) if is_job_file(path) => {
                 let mut definition = read_job_file(path)?;
                 definition.name.get_or_insert_with(|| get_file_name(path));
@@ -144,6 +148,11 @@ impl JobDefinition {
                 warnings,
             )?,
         };
+        if let Some(path) = &self.manifest {
+            base.manifest = Some(JobManifest::load(path)?);
+            // The script's `#SBATCH --dependency` names jobs of the lab that has exported it.
+            base.predecessors.clear();
+        }
         Ok((self.override_request(base), has_output_limit))
     }
 
@@ -179,6 +188,7 @@ impl JobDefinition {
                 true => base.predecessors,
                 false => [self.after, self.dependency.unwrap_or_default()].concat(),
             },
+            manifest: base.manifest,
             skip_existing: self.skip_existing || base.skip_existing,
             labs: if self.labs.is_empty() { base.labs } else { self.labs },
             resources: TaskResources {
@@ -218,7 +228,7 @@ fn summarize_error(error: &clap::Error) -> String {
     error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ").into()
 }
 
-fn is_job_file(path: &Path) -> bool {
+pub(crate) fn is_job_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("toml"))
 }
 

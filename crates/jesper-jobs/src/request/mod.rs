@@ -8,8 +8,9 @@ use std::path::PathBuf;
 use jesper_client::{Address, ReadAddress};
 
 pub use self::definition::JobDefinition;
+pub(crate) use self::definition::is_job_file;
 use crate::{
-    JobError, JobInput, Result, SchedulingOptions, TaskArray,
+    JobError, JobInput, JobManifest, Result, SchedulingOptions, TaskArray,
     sandbox::{TaskLimits, TaskResources},
     spec::validate_limits,
 };
@@ -53,6 +54,8 @@ pub struct JobRequest {
     /// The names of the only labs that run tasks. They may read the job's private inputs.
     pub labs: Vec<String>,
     pub resources: TaskResources,
+    /// The inputs of an exported job, in place of `inputs` and `each`.
+    pub manifest: Option<JobManifest>,
 }
 
 #[derive(Clone, Debug)]
@@ -93,6 +96,7 @@ impl JobRequest {
             predecessors: Vec::new(),
             skip_existing: false,
             labs: Vec::new(),
+            manifest: None,
             resources: TaskResources::default(),
         }
     }
@@ -113,6 +117,19 @@ impl JobRequest {
             format!("--after names {} jobs, but the limit is {MAX_PREDECESSORS}", self.predecessors.len())
         } else if self.skip_existing && self.output_prefix.is_none() {
             "--skip-existing needs --output-prefix".into()
+        } else if self
+            .manifest
+            .as_ref()
+            .is_some_and(|manifest| manifest.saves_files != self.output_prefix.is_some())
+        {
+            match self.output_prefix {
+                None => {
+                    "the exported job saves files; pass --output-prefix with an address in your lab".into()
+                }
+                Some(_) => {
+                    "the result of the exported job is its standard output; omit --output-prefix".into()
+                }
+            }
         } else {
             return validate_limits(&self.limits);
         }))

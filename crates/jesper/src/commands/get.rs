@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
-use jesper_client::{Address, GetOptions, Object};
+use jesper_client::{Address, GetOptions, Object, ReadAddress};
 
+use super::snapshot::select_snapshot;
 use crate::context::{Context, block_on_io};
+use crate::exit::ExitCode;
 use crate::output::{convert_stdout_error, print_json};
 use crate::output_file::{OutputFile, write_proof_file};
 use crate::progress::create_byte_progress;
@@ -18,8 +20,8 @@ use crate::rows::ObjectRow;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// OWNER:NAMESPACE/KEY
-    address: Address,
+    /// OWNER:NAMESPACE/KEY or OWNER:NAMESPACE@SNAPSHOT/KEY
+    address: ReadAddress,
     /// Write the value to FILE, which changes only once the whole value is verified
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -27,7 +29,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     version: Option<u64>,
     /// Read the version in the owner's snapshot NAME
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["version", "proof", "allow_stale"])]
+    #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
     /// Skip the first BYTES bytes of the value
     #[arg(long, value_name = "BYTES", default_value_t = 0)]
@@ -43,11 +45,17 @@ pub struct Arguments {
     allow_stale: bool,
 }
 
-pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+pub fn run(mut arguments: Arguments, context: &Context) -> Result<()> {
+    arguments.address = select_snapshot(arguments.address, arguments.snapshot.take())?;
+    let selects_otherwise = arguments.version.is_some() || arguments.proof.is_some() || arguments.allow_stale;
+    if arguments.address.snapshot.is_some() && selects_otherwise {
+        return Err(ExitCode::Usage
+            .with_message("a snapshot cannot be read with --version, --proof or --allow-stale"));
+    }
     block_on_io(async {
         let object = open_object(&arguments, context).await?;
         if object.is_stale {
-            let is_old_version = arguments.version.is_some() || arguments.snapshot.is_some();
+            let is_old_version = arguments.version.is_some() || arguments.address.snapshot.is_some();
             let claim = if is_old_version { "the owner has not removed it" } else { "it is current" };
             eprintln!(
                 "warning: version {} may be stale: no quorum confirmed that {claim}",
@@ -75,10 +83,10 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
 }
 
 async fn open_object(arguments: &Arguments, context: &Context) -> Result<Object> {
-    let Address { owner, key } = &arguments.address;
+    let Address { owner, key } = &arguments.address.address;
     let client = context.connect()?;
     let owner = client.records().resolve_lab(owner).await?;
-    if let Some(name) = &arguments.snapshot {
+    if let Some(name) = &arguments.address.snapshot {
         return Ok(client.open_snapshot(owner, name).await?.get(key).await?);
     }
     let options =

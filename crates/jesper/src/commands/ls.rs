@@ -4,19 +4,23 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
-use jesper_client::{Address, ObjectInfo, ProofClaim, RangeProof};
+use jesper_client::{DirectoryEntry, ObjectInfo, ProofClaim, RangeProof, ReadAddress};
 use jesper_types::{Key, KeyRange};
 
+use super::snapshot::select_snapshot;
 use crate::connection::warn_of_missing_namespace;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output_file::write_proof_file;
-use crate::rows::{ObjectRow, RowPrinter, ignore_closed_stdout};
+use crate::rows::{ObjectRow, RowPrinter, add_key_fields, ignore_closed_stdout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// OWNER:NAMESPACE/PREFIX
-    address: Address,
+    /// OWNER:NAMESPACE/PREFIX or OWNER:NAMESPACE@SNAPSHOT/PREFIX
+    address: ReadAddress,
+    /// Descend only N levels, and list each directory at that level as one row
+    #[arg(long, value_name = "N", conflicts_with = "proof", value_parser = clap::value_parser!(u16).range(1..))]
+    depth: Option<u16>,
     /// List only keys from K on; K is a whole key, as listed
     #[arg(long, value_name = "K")]
     start: Option<String>,
@@ -27,7 +31,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
     /// List the owner's snapshot NAME
-    #[arg(long, value_name = "NAME", conflicts_with = "proof")]
+    #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
     /// Write the completeness proof to FILE, for `jesper verify`
     #[arg(long, value_name = "FILE", value_parser = crate::output::create_secondary_path_parser())]
@@ -35,7 +39,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
-    let Arguments { address: Address { owner, key: prefix }, start, end, limit, snapshot, proof } = arguments;
+    let Arguments { address, depth, start, end, limit, snapshot, proof } = arguments;
+    let source = select_snapshot(address, snapshot)?;
+    if source.snapshot.is_some() && proof.is_some() {
+        return Err(ExitCode::Usage
+            .with_message("a snapshot cannot be listed with --proof; use `jesper snapshot export`"));
+    }
+    let prefix = &source.address.key;
     let namespace = prefix.namespace();
     let build_bound = |name| Key::new(namespace, name).map(|key| key.as_bytes().to_vec());
     let bounds =
@@ -49,9 +59,24 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let mut printer = RowPrinter::new(context);
     block_on_io(async {
         let client = context.connect()?;
-        let owner = client.records().resolve_lab(&owner).await?;
-        if let Some(name) = snapshot {
-            let mut entries = client.open_snapshot(owner, &name).await?.list(range).take(max_count as usize);
+        let owner = client.records().resolve_lab(&source.address.owner).await?;
+        if let Some(depth) = depth {
+            let entries = client.open_view(&source).await?.list_directory(prefix, &range, depth.into());
+            let (mut entries, mut is_empty) = (entries.take(max_count as usize), true);
+            while let Some(entry) = entries.try_next().await? {
+                is_empty = false;
+                match entry {
+                    DirectoryEntry::Object(info) => print_entry(&mut printer, &info)?,
+                    DirectoryEntry::Directory(key) => print_directory(&mut printer, &key)?,
+                }
+            }
+            if is_empty && source.snapshot.is_none() {
+                warn_of_missing_namespace(&client, owner, namespace).await;
+            }
+            return Ok(());
+        }
+        if source.snapshot.is_some() {
+            let mut entries = client.open_view(&source).await?.list(range, max_count);
             while let Some(info) = entries.try_next().await? {
                 print_entry(&mut printer, &info)?;
             }
@@ -85,7 +110,14 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     printer.flush()
 }
 
-fn print_entry(printer: &mut RowPrinter, info: &ObjectInfo) -> Result<()> {
+fn print_directory(printer: &mut RowPrinter, key: &Key) -> Result<()> {
+    let row = add_key_fields(key, serde_json::json!({ "is_directory": true }));
+    printer.print_row(&row, || {
+        format!("{:20} {:>13} {:5} {}", "", "directory", "", String::from_utf8_lossy(key.name()))
+    })
+}
+
+pub fn print_entry(printer: &mut RowPrinter, info: &ObjectInfo) -> Result<()> {
     let row = ObjectRow::new(info);
     printer.print_row(&row, || format!("{} {:>13} v{:<4} {}", row.modified, row.size, row.version, row.key))
 }

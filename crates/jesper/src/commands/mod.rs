@@ -2,9 +2,12 @@
 
 mod accept_loss;
 mod completions;
+mod copy;
 mod demo;
 mod dev;
+mod du;
 mod evidence;
+mod find;
 mod gc;
 mod get;
 mod history;
@@ -54,6 +57,10 @@ pub enum Command {
     Get(get::Arguments),
     /// List the keys under a prefix, with a completeness proof
     Ls(ls::Arguments),
+    /// List the keys under a prefix that match a name pattern or metadata
+    Find(find::Arguments),
+    /// Attribute the quota to namespaces or directories
+    Du(du::Arguments),
     /// Print a key's size, version and metadata
     Stat(stat::Arguments),
     /// List every version of a key
@@ -62,6 +69,10 @@ pub enum Command {
     Watch(watch::Arguments),
     /// Save an earlier version as the newest
     Restore(restore::Arguments),
+    /// Copy a key or a directory within the pool
+    Cp(copy::Arguments),
+    /// Copy a key or a directory within your lab, and delete each source once its copy is saved
+    Mv(copy::Arguments),
     /// Delete or purge keys
     Rm(rm::Arguments),
     /// Copy a directory to or from the pool
@@ -110,6 +121,10 @@ impl Command {
             Self::Put(arguments) => put::run(arguments, context),
             Self::Get(arguments) => get::run(arguments, context),
             Self::Ls(arguments) => ls::run(arguments, context),
+            Self::Find(arguments) => find::run(arguments, context),
+            Self::Du(arguments) => du::run(arguments, context),
+            Self::Cp(arguments) => copy::run(arguments, copy::Mode::Copy, context),
+            Self::Mv(arguments) => copy::run(arguments, copy::Mode::Move, context),
             Self::Stat(arguments) => stat::run(arguments, context),
             Self::History(arguments) => history::run(arguments, context),
             Self::Watch(arguments) => watch::run(arguments, context),

@@ -7,7 +7,7 @@ use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use jesper_client::{ExportReader, ExportSummary, SnapshotInfo};
+use jesper_client::{ExportReader, ExportSummary, ReadAddress, SnapshotInfo};
 use jesper_types::{Hash, Membership};
 use serde::Serialize;
 
@@ -35,6 +35,9 @@ enum Command {
         /// Include only this namespace
         #[arg(long)]
         namespace: Option<String>,
+        /// Include only this directory of the namespace
+        #[arg(long, value_name = "DIRECTORY", requires = "namespace")]
+        prefix: Option<String>,
     },
     /// List the snapshots of a lab
     List {
@@ -76,6 +79,8 @@ struct SnapshotRow {
     name: String,
     root: String,
     namespace: Option<String>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    prefix: String,
     record_count: u64,
     byte_count: u64,
     created: String,
@@ -83,9 +88,11 @@ struct SnapshotRow {
 
 pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
     match command {
-        Command::Create { name, namespace } => block_on_io(async {
+        Command::Create { name, namespace, prefix } => block_on_io(async {
             let client = context.connect()?;
-            let info = client.create_snapshot(&name, namespace.as_deref()).await?;
+            let scope = namespace
+                .map(|namespace| prefix.map_or(namespace.clone(), |prefix| format!("{namespace}/{prefix}")));
+            let info = client.create_snapshot(&name, scope.as_deref()).await?;
             let row = SnapshotRow::new(&info, &client.records().get_membership());
             context.print_result(&row, row.format_text())
         }),
@@ -116,6 +123,11 @@ pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
             verify_export(context, input, membership, root, extract.as_deref())
         }
     }
+}
+
+/// Combines an address with the option `--snapshot`.
+pub fn select_snapshot(address: ReadAddress, option: Option<String>) -> Result<ReadAddress> {
+    address.with_snapshot(option).map_err(|error| ExitCode::Usage.with_message(error))
 }
 
 /// Verifies the export in `input`, and extracts its values below `output_directory` if that is given.
@@ -164,7 +176,7 @@ async fn list_snapshots(context: &Context, owner: Option<&str>) -> Result<()> {
         snapshots.iter().map(|info| SnapshotRow::new(info, &client.records().get_membership())),
     );
     context.print_list(&rows, ["NAME", "NAMESPACE", "RECORDS", "SIZE", "CREATED", "ROOT"], |row| {
-        let namespace = row.namespace.clone().unwrap_or("(all)".into());
+        let namespace = row.namespace.clone().map_or("(all)".into(), |name| name + &row.format_prefix("/"));
         [
             row.name.clone(),
             namespace,
@@ -177,8 +189,9 @@ async fn list_snapshots(context: &Context, owner: Option<&str>) -> Result<()> {
 }
 
 fn describe_export(action: &str, row: SnapshotRow, summary: ExportSummary) -> Statement {
-    let scope =
-        row.namespace.as_ref().map_or("all unreserved namespaces".into(), |name| format!("namespace {name}"));
+    let scope = row.namespace.as_ref().map_or("all unreserved namespaces".into(), |name| {
+        format!("namespace {name}{}", row.format_prefix(", only the keys that start with "))
+    });
     let mut text = format!("{action} {}\nIt covers {scope}", row.format_text());
     if summary.purged_count > 0 {
         text += &format!(
@@ -213,9 +226,18 @@ impl SnapshotRow {
             name: info.name.clone(),
             root: hex::encode(info.root),
             namespace: info.namespace.clone(),
+            prefix: info.prefix.clone(),
             record_count: info.record_count,
             byte_count: info.byte_count,
             created: format_time(info.created_at),
+        }
+    }
+
+    fn format_prefix(&self, separator: &str) -> String {
+        if self.prefix.is_empty() {
+            String::new()
+        } else {
+            format!("{separator}{}", escape_control_characters(&self.prefix))
         }
     }
 

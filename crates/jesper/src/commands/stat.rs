@@ -1,7 +1,7 @@
 //! `jesper stat`: prints an object's size, version and metadata without reading its value.
 
 use anyhow::Result;
-use jesper_client::{Address, MissingState, ObjectError, ReadOptions};
+use jesper_client::{MissingState, ObjectError, ReadAddress, ReadOptions};
 
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
@@ -10,18 +10,25 @@ use crate::rows::ObjectRow;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// OWNER:NAMESPACE/KEY
-    address: Address,
+    /// OWNER:NAMESPACE/KEY or OWNER:NAMESPACE@SNAPSHOT/KEY
+    address: ReadAddress,
 }
 
-pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
+pub fn run(
+    Arguments { address: ReadAddress { address, snapshot } }: Arguments,
+    context: &Context,
+) -> Result<()> {
     let create_error = |state, version| ObjectError::from_missing_state(address.key.clone(), state, version);
     let (info, authors) = block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&address.owner).await?;
         let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
-        let latest = client.records().get(owner, &address.key, options).await?.into_inner().records.pop();
-        let header = latest.ok_or_else(|| create_error(MissingState::Absent, 0))?.header;
+        let header = if let Some(name) = &snapshot {
+            client.open_snapshot(owner, name).await?.get_info(&address.key).await?.header
+        } else {
+            let latest = client.records().get(owner, &address.key, options).await?.into_inner().records.pop();
+            latest.ok_or_else(|| create_error(MissingState::Absent, 0))?.header
+        };
         let authors = client.records().resolve_authors(owner, [header.author]).await;
         Ok((client.describe_header(owner, header), authors))
     })?;

@@ -5,13 +5,19 @@ mod results;
 mod saved_files;
 mod status;
 
+use std::path::PathBuf;
+
 use anyhow::Result;
-use jesper_jobs::{JobClient, JobDefinition, JobState};
+use jesper_jobs::{JobClient, JobDefinition, JobManifest, JobState};
+use jesper_types::JobId;
 
 use crate::{
     context::{Context, block_on},
+    exit::ExitCode,
     rows::ignore_closed_stdout,
 };
+
+const MAX_SHOWN_DIFFERENCES: usize = 20;
 
 #[derive(clap::Args, Debug)]
 pub struct Arguments {
@@ -47,6 +53,14 @@ enum Command {
     Logs(results::TaskSelection),
     /// Print the accepted outputs in index order, or save them as files
     Results(results::ResultArguments),
+    /// Write a job file with which another lab repeats a completed job and compares the outputs
+    Export {
+        /// Job name, id or id prefix
+        job: String,
+        /// The job file, NAME.toml. The directory NAME.files gets the programs, input versions and output hashes
+        #[arg(long, short, value_name = "FILE", default_value = "job.toml")]
+        output: PathBuf,
+    },
     /// Irreversibly remove an ended job's outputs, logs and files, and free their quota
     Delete {
         /// Job name, id or id prefix
@@ -73,7 +87,22 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                         .print_result(&serde_json::json!({ "job_id": id.to_string() }), id)
                         .or_else(ignore_closed_stdout)?;
                 }
-                if wait { status::wait_for_job(&jobs, id, context).await } else { Ok(()) }
+                if wait {
+                    status::wait_for_job(&jobs, id, context).await?;
+                }
+                match request.manifest.filter(|_| wait) {
+                    Some(manifest) => require_equal_outputs(&jobs, id, &manifest).await,
+                    None => Ok(()),
+                }
+            }
+            Command::Export { job, output } => {
+                let id = jobs.resolve_job(&job).await?;
+                let directory = jobs.export_job(id, &output).await?;
+                let (output, directory) = (output.display().to_string(), directory.display().to_string());
+                context.print_result(
+                    &serde_json::json!({ "job_id": id.to_string(), "file": output, "directory": directory }),
+                    format_args!("exported job {id:.12} as {output} and {directory}; share both"),
+                )
             }
             Command::Status { job: None, .. } => status::list_jobs(&jobs, context).await,
             Command::Status { job: Some(job), wait: true } => {
@@ -106,4 +135,17 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
         }
     })
+}
+
+async fn require_equal_outputs(jobs: &JobClient, id: JobId, manifest: &JobManifest) -> Result<()> {
+    let differences = jobs.compare_outputs(id, manifest).await?;
+    if differences.is_empty() {
+        eprintln!("all outputs equal those of the exported job");
+        return Ok(());
+    }
+    let shown = differences[..differences.len().min(MAX_SHOWN_DIFFERENCES)].join("\n");
+    Err(ExitCode::VerificationFailed.with_message(format!(
+        "{} outputs differ from those of the exported job:\n{shown}",
+        differences.len()
+    )))
 }

@@ -12,13 +12,14 @@ use std::sync::{Arc, LazyLock};
 use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use jesper_client::{Address, Client, ObjectError, ObjectInfo};
+use jesper_client::{Address, Client, ObjectError, ObjectInfo, ReadAddress};
 use jesper_types::{KeyRange, get_parent_directory};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::attributes::{FileStatus, ObjectAttributes};
 use super::comparison::Comparator;
+use super::exclusions::Exclusions;
 use super::key_suffixes::KeySuffixes;
 use super::partial_file::PartialFile;
 use super::paths::{create_directory, find_existing_entry, parse_directory_marker, prepare_destination};
@@ -32,19 +33,15 @@ use crate::output_file::{MAX_CONCURRENT_FSYNCS, sync_directories};
 pub async fn download_prefix(
     context: &Context,
     options: Options,
-    address: &Address,
-    snapshot: Option<String>,
+    exclusions: Exclusions,
+    source: &ReadAddress,
     directory: &Path,
 ) -> Result<TransferQueue> {
     let client = context.connect()?;
-    let owner = client.records().resolve_lab(&address.owner).await?;
+    let address = &source.address;
     let prefix = Address { key: build_directory_prefix(&address.key)?, ..address.clone() };
     let range = KeyRange::prefix(prefix.key.as_bytes());
-    let is_snapshot = snapshot.is_some();
-    let mut objects = match snapshot {
-        Some(name) => client.open_snapshot(owner, &name).await?.list(range),
-        None => client.list(owner, range, u64::MAX),
-    };
+    let mut objects = client.open_view(source).await?.list(range, u64::MAX);
     let mut next_object = objects.try_next().await?;
     if next_object.is_none() {
         return Err(ExitCode::Absent.with_message(format!("no key starts with {prefix}")));
@@ -58,7 +55,8 @@ pub async fn download_prefix(
     let state = SyncState::load(context, options, "download", directory, &prefix)?;
     let downloader = Arc::new(Downloader {
         client: client.clone(),
-        is_snapshot,
+        is_snapshot: source.snapshot.is_some(),
+        exclusions,
         directory: directory.into(),
         options,
         progress: queue.progress.clone(),
@@ -71,9 +69,11 @@ pub async fn download_prefix(
     let mut key_suffixes = Vec::new();
     while let Some(info) = next_object {
         let key_suffix: Arc<[u8]> = info.key().name()[prefix.key.name().len()..].into();
-        let download = Download { info, key_suffix: key_suffix.clone(), can_defer: options.delete };
-        downloader.start_download(&mut queue, download).await?;
-        key_suffixes.push(key_suffix);
+        if !downloader.exclusions.contains(&key_suffix) {
+            let download = Download { info, key_suffix: key_suffix.clone(), can_defer: options.delete };
+            downloader.start_download(&mut queue, download).await?;
+            key_suffixes.push(key_suffix);
+        }
         next_object = objects.try_next().await?;
     }
     queue.join_all_transfers().await?;
@@ -102,6 +102,7 @@ pub async fn download_prefix(
 struct Downloader {
     client: Client,
     is_snapshot: bool,
+    exclusions: Exclusions,
     directory: PathBuf,
     options: Options,
     progress: ProgressBar,
@@ -293,7 +294,10 @@ impl Downloader {
         for entry in walkdir::WalkDir::new(root) {
             let entry = entry?;
             let key_suffix = self.get_key_suffix(entry.path());
-            if entry.file_type().is_file() && !key_suffix.is_empty() && !key_suffixes.contains(key_suffix) {
+            let is_kept = key_suffix.is_empty()
+                || self.exclusions.contains(key_suffix)
+                || key_suffixes.contains(key_suffix);
+            if entry.file_type().is_file() && !is_kept {
                 paths.push(entry.into_path());
             }
         }

@@ -6,6 +6,7 @@ mod attributes;
 mod comparison;
 mod deletion_guard;
 mod download;
+mod exclusions;
 mod key_suffixes;
 mod mount_points;
 mod partial_file;
@@ -21,13 +22,15 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use jesper_client::{Address, CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, ObjectError};
+use jesper_client::{AddressError, CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, ObjectError, ReadAddress};
 pub use paths::prepare_destination;
 use serde::Serialize;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use self::exclusions::Exclusions;
+use super::snapshot::select_snapshot;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output::{escape_control_characters, format_bytes};
@@ -41,13 +44,16 @@ const SMALL_FILE_THREAD_COUNT: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A local directory or OWNER:NAMESPACE/PREFIX. Write a local name that has a colon as ./NAME
+    /// A local directory or OWNER:NAMESPACE[@SNAPSHOT]/PREFIX. Write a local name that has a colon as ./NAME
     source: OsString,
     /// OWNER:NAMESPACE/PREFIX for a local source, and a local directory otherwise
     destination: OsString,
     /// Download from the owner's snapshot NAME
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
+    /// Neither copy nor delete what matches GLOB, such as '*.tmp', '.git/' or '/logs/*.txt' (repeatable)
+    #[arg(long, value_name = "GLOB")]
+    exclude: Vec<String>,
     #[command(flatten)]
     options: Options,
 }
@@ -115,14 +121,19 @@ struct TransferQueue {
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
-    let Arguments { source, destination, snapshot, options } = arguments;
+    let Arguments { source, destination, snapshot, exclude, options } = arguments;
+    let exclusions = Exclusions::parse(&exclude)?;
     block_on_io(async {
         let queue = match (parse_address(&source)?, parse_address(&destination)?) {
             (None, Some(_)) if snapshot.is_some() => Err(ExitCode::Usage.with_message("--snapshot needs a SOURCE in the pool")),
-            (None, Some(address)) => upload::upload_directory(context, options, source.as_ref(), &address).await,
-            (Some(address), None) => download::download_prefix(context, options, &address, snapshot, destination.as_ref()).await,
+            (None, Some(ReadAddress { snapshot: Some(name), .. })) => Err(ExitCode::Usage.with_message(AddressError::UnexpectedSnapshot(name))),
+            (None, Some(ReadAddress { address, .. })) => upload::upload_directory(context, options, &exclusions, source.as_ref(), &address).await,
+            (Some(address), None) => {
+                let source = select_snapshot(address, snapshot)?;
+                download::download_prefix(context, options, exclusions, &source, destination.as_ref()).await
+            }
             _ => Err(ExitCode::Usage.with_message(
-                "one of SOURCE and DESTINATION must be a local directory, and the other OWNER:NAMESPACE/PREFIX",
+                "one of SOURCE and DESTINATION must be a local directory, and the other OWNER:NAMESPACE/PREFIX; `jesper cp -r` copies within the pool",
             )),
         };
         queue?.print_summary()
@@ -260,7 +271,7 @@ impl TransferQueue {
 }
 
 /// Returns `None` for a local path, which has no colon before its first slash.
-fn parse_address(argument: &OsStr) -> Result<Option<Address>> {
+fn parse_address(argument: &OsStr) -> Result<Option<ReadAddress>> {
     let text =
         argument.to_str().filter(|text| text.split('/').next().is_some_and(|first| first.contains(':')));
     text.map(|text| {

@@ -10,6 +10,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use jesper_types::{get_parent_directory, sync_directory};
 
 use super::attributes::FileStatus;
+use super::exclusions::Exclusions;
 use crate::output_file::PARTIAL_FILE_PREFIX;
 
 /// A regular file below a source directory.
@@ -44,14 +45,26 @@ impl Scan {
 
 /// Lists the regular files below `root`. A symbolic link that leaves `root` could publish unrelated
 /// files, so it is followed only if `follows_external_links` is set.
-pub fn scan_directory(root: &Path, follows_external_links: bool) -> Result<Scan> {
+pub fn scan_directory(root: &Path, follows_external_links: bool, exclusions: &Exclusions) -> Result<Scan> {
     let root = root.canonicalize().with_context(|| format!("cannot open {}", root.display()))?;
     ensure!(root.is_dir(), "{} is not a directory; use `jesper put` for one file", root.display());
     let mut scan = Scan { root: root.clone(), ..Scan::default() };
     let mut entries = walkdir::WalkDir::new(&root).follow_links(true).into_iter();
+    let is_excluded = |path: &Path, is_directory: bool| {
+        let suffix = path.strip_prefix(&root).unwrap_or(path).as_os_str().as_bytes();
+        !suffix.is_empty()
+            && if is_directory { exclusions.contains_directory(suffix) } else { exclusions.contains(suffix) }
+    };
     while let Some(entry) = entries.next() {
         let entry = match entry {
+            Ok(entry) if is_excluded(entry.path(), entry.file_type().is_dir()) => {
+                if entry.file_type().is_dir() {
+                    entries.skip_current_dir();
+                }
+                continue;
+            }
             Ok(entry) => entry,
+            Err(error) if error.path().is_some_and(|path| is_excluded(path, path.is_dir())) => continue,
             Err(error) => {
                 match error.path().filter(|path| path.is_symlink() && !path.exists()) {
                     Some(path) => scan.ignored.push((path.into(), "the symbolic link is broken")),
@@ -201,7 +214,7 @@ mod tests {
         for name in [".jesper-partial-a/0.out", ".jesper-partial-b", "0.out"] {
             fs::write(root.path().join(name), "").unwrap();
         }
-        let scan = scan_directory(root.path(), false).unwrap();
+        let scan = scan_directory(root.path(), false, &Exclusions::default()).unwrap();
         assert_eq!((scan.files.len(), scan.ignored.len()), (1, 2));
     }
 
@@ -216,7 +229,7 @@ mod tests {
         symlink("missing", root.path().join("broken")).unwrap();
         symlink(".", root.path().join("loop")).unwrap();
         let list_keys = |follows_external_links, ignored_count| {
-            let scan = scan_directory(root.path(), follows_external_links).unwrap();
+            let scan = scan_directory(root.path(), follows_external_links, &Exclusions::default()).unwrap();
             assert_eq!((scan.ignored.len(), scan.errors.len()), (ignored_count, 0));
             Vec::from_iter(scan.files.into_iter().map(|file| String::from_utf8(file.key_suffix).unwrap()))
         };

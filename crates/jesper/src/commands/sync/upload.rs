@@ -14,6 +14,7 @@ use jesper_types::{Key, KeyRange};
 use super::attributes::{FileStatus, ObjectAttributes};
 use super::comparison::Comparator;
 use super::deletion_guard::{DeletionGuard, SourceState};
+use super::exclusions::Exclusions;
 use super::mount_points::list_mount_points;
 use super::paths::{SourceFile, scan_directory};
 use super::source_check::find_unconfirmed_sources;
@@ -27,6 +28,7 @@ use crate::input_file::InputFile;
 pub async fn upload_directory(
     context: &Context,
     options: Options,
+    exclusions: &Exclusions,
     directory: &Path,
     address: &Address,
 ) -> Result<TransferQueue> {
@@ -34,7 +36,7 @@ pub async fn upload_directory(
     client.records().prepare_upload();
     let prefix = build_directory_prefix(&address.key)?;
     client.get_visibility(prefix.namespace()).await?;
-    let scan = scan_directory(directory, options.follow_symlinks)?;
+    let scan = scan_directory(directory, options.follow_symlinks, exclusions)?;
     let address = Address { key: prefix.clone(), ..address.clone() };
     let state = SyncState::load(context, options, "upload", directory, &address)?;
     let has_large_file = scan.files.iter().any(|file| !is_small_file(file.status.size));
@@ -98,6 +100,7 @@ pub async fn upload_directory(
             extra_objects.push((object.header.key, object.size));
             next_object = objects.try_next().await?;
         }
+        extra_objects.retain(|(key, _)| !exclusions.contains(&key.name()[prefix.name().len()..]));
         delete_extra_objects(&mut queue, &client, &guard, &prefix, extra_objects).await?;
     }
     state.save(guard.get_source(queue.should_delete()))?;

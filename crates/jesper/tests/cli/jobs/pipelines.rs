@@ -305,3 +305,44 @@ fn tasks_get_their_labs_cores_and_disk_space() {
             .any(|entry| entry.path().ends_with("tmp/a"))
     });
 }
+
+#[test]
+fn another_lab_repeats_an_exported_job_on_the_same_versions() {
+    let pool = start_pool(|_| {});
+    ["in/a", "in/b", "offset"].iter().for_each(|key| pool.put_text(&format!("lab-00:work/{key}"), "1"));
+    pool.run_line("snapshot create v1 --namespace work").assert_success();
+    pool.put_text("lab-00:work/in/a", "5");
+    pool.write_file("packages/scale.py", "FACTOR = 10");
+    pool.write_file("helper.py", "def read(path): return int(open(path).read())");
+    pool.write_file("valid.sh", "tar t | grep -q value");
+    pool.write_file(
+        "fit.py",
+        "#SBATCH --dependency=afterok:first\nimport helper, os, scale, sys\nvalue = helper.read(os.environ['JESPER_TASK_INPUT'])\n\
+         print(value * scale.FACTOR + helper.read('/input/o'), sys.argv[1:], os.environ['A'], file=open('value', 'w'))",
+    );
+    pool.complete_command("cat /input/a", "-J first --input lab-00:work@v1/in/a");
+    assert_eq!(pool.run_line("job results first").into_text(), "1");
+    let flags = "--each lab-00:work@v1/in/ --input o=lab-00:work/offset --output-prefix lab-00:work/out/ --export A=b=c \
+        --file helper.py --environment packages --validator valid.sh --wait -- -x 1.0";
+    pool.run_line(&format!("job submit fit.py {flags}")).assert_success();
+    assert_eq!(pool.read_text("lab-00:work/out/a/value"), "11 ['-x', '1.0'] b=c\n");
+    pool.run_line("job export fit.py -o fit.toml").assert_success();
+    pool.run_line("job export fit.py -o fit.toml").assert_failure(2, "exists");
+    pool.run_line("job export first -o first.toml").assert_success();
+    pool.put_text("lab-00:work/offset", "2");
+
+    let run_as_reviewer = |command_line: &str| pool.run(1, &Vec::from_iter(command_line.split(' ')));
+    run_as_reviewer("namespace create review").assert_success();
+    run_as_reviewer("job submit fit.toml").assert_failure(2, "pass --output-prefix");
+    let repeat_job = |flags: &str| {
+        run_as_reviewer(&format!("job submit fit.toml --output-prefix lab-01:review/ --wait{flags}"))
+    };
+    for output in [repeat_job(""), run_as_reviewer("job submit first.toml --wait")] {
+        assert!(output.assert_success().stderr.contains("all outputs equal"));
+    }
+    assert_eq!(run_as_reviewer("get lab-01:review/a/value").into_text(), "11 ['-x', '1.0'] b=c\n");
+    repeat_job(" --export A=other").assert_failure(6, "task 1: \"value\" differs");
+    repeat_job(" --input lab-00:work/offset").assert_failure(2, "excludes --input");
+    pool.run_line("rm --purge lab-00:work/offset").assert_success();
+    repeat_job("").assert_failure(3, "version 1 of the input lab-00:work/offset is removed");
+}

@@ -24,13 +24,13 @@ const MAX_ROUND_KEYS: usize = MAX_ROUND_READS * MIN_READ_KEYS;
 const MAX_PIECE_COUNT: usize = 48;
 
 /// The keys that a listing shows as one name: a single key, or all keys with a common prefix.
-pub(crate) struct Group<T> {
+pub struct Group<T> {
     pub keys: KeyRange,
     /// What the read of the group's first key has returned.
     pub item: T,
 }
 
-pub(crate) struct Scan<T> {
+pub struct Scan<T> {
     /// In order. Neighbours can be the same group.
     pub groups: Vec<Group<T>>,
     pub is_complete: bool,
@@ -53,7 +53,7 @@ struct UnreadRange {
 
 /// Returns more than `limit` groups of `keys`, or all of them, or at least one if the time runs out.
 /// `read_groups` returns the group of each of the first keys of a range, up to a count.
-pub(crate) async fn scan_groups<T, E, F: Future<Output = Result<Vec<Group<T>>, E>>>(
+pub async fn scan_groups<T, E, F: Future<Output = Result<Vec<Group<T>>, E>>>(
     keys: KeyRange,
     limit: usize,
     has_delimiter: bool,
@@ -188,8 +188,6 @@ mod tests {
     use std::cell::Cell;
     use std::collections::BTreeSet;
 
-    use sha2::{Digest, Sha256};
-
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(80);
@@ -229,7 +227,7 @@ mod tests {
     }
 
     fn hash_index(index: usize) -> String {
-        hex::encode(&Sha256::digest(index.to_be_bytes())[..8])
+        hex::encode(&jesper_types::hash_value(&index.to_be_bytes())[..8])
     }
 
     #[tokio::test(start_paused = true)]
