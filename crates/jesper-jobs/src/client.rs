@@ -151,6 +151,7 @@ impl JobClient {
         }
         let summary = JobSummary {
             skip_existing,
+            has_current_bytecode: job.has_current_bytecode,
             has_open_array: job
                 .spec
                 .extension

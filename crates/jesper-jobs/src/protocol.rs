@@ -76,6 +76,8 @@ pub struct Lease {
     pub resources: TaskResources,
     /// The array that the task's variables describe, if that of `job` is only a bound.
     pub pinned_array: Option<TaskArray>,
+    /// Whether the Python bytecode in the environment matches its sources, whatever their times in the archive.
+    pub has_current_bytecode: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -117,6 +119,7 @@ impl Lease {
             saves_files: false,
             resources: TaskResources::default(),
             pinned_array: None,
+            has_current_bytecode: false,
         }
     }
 

@@ -67,6 +67,9 @@ pub(crate) struct JobSummary {
     /// Whether the array of `header` is only a bound. The job's [`JobRecord::Inputs`] then has the number of tasks.
     #[borsh(deserialize_with = "read_final_flag")]
     pub has_open_array: bool,
+    /// Whether the Python bytecode in the environment matches its sources.
+    #[borsh(deserialize_with = "read_final_flag")]
+    pub has_current_bytecode: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

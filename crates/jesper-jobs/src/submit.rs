@@ -33,6 +33,7 @@ pub(crate) struct Predecessors {
 pub(crate) struct PreparedJob {
     /// Of each local file it holds only the path, owner and key, which no upload or purge changes.
     pub spec: JobSpec,
+    pub has_current_bytecode: bool,
     local_files: Vec<LocalFile>,
 }
 
@@ -77,7 +78,7 @@ pub(crate) async fn prepare_job(
     predecessors: Predecessors,
 ) -> Result<PreparedJob> {
     request.validate()?;
-    let mut builder = SpecBuilder { store, request, local_files: Vec::new() };
+    let mut builder = SpecBuilder { store, request, local_files: Vec::new(), has_current_bytecode: false };
     let output_prefix = match &request.output_prefix {
         Some(address) => Some(resolve_output_prefix(&store.client, address).await?),
         None => None,
@@ -138,7 +139,11 @@ pub(crate) async fn prepare_job(
         spec.set_inputs(pins);
     }
     spec.definition.validate()?;
-    Ok(PreparedJob { spec, local_files: builder.local_files })
+    Ok(PreparedJob {
+        spec,
+        has_current_bytecode: builder.has_current_bytecode,
+        local_files: builder.local_files,
+    })
 }
 
 /// Returns whether `spec` was submitted before its predecessors completed, and has pinned no other inputs than `pins`.
@@ -157,6 +162,7 @@ async fn is_same_deferred_job(store: &JobStore, spec: &JobSpec, pins: &PinnedInp
 struct SpecBuilder<'a> {
     store: &'a JobStore,
     request: &'a JobRequest,
+    has_current_bytecode: bool,
     local_files: Vec<LocalFile>,
 }
 
@@ -248,8 +254,9 @@ impl SpecBuilder<'_> {
                 path.display()
             ))
         };
-        let PreparedEnvironment { archive, unpacked_bytes, variables } =
+        let PreparedEnvironment { archive, unpacked_bytes, variables, has_current_bytecode } =
             run_blocking(move || prepare_environment(&source)).await.map_err(describe_error)?;
+        self.has_current_bytecode = has_current_bytecode;
         let file = self.add_file(path, archive, "environment".into()).await?;
         Ok((PinnedArchive { file, unpacked_bytes }, variables))
     }

@@ -1,6 +1,7 @@
 //! Makes a local environment work at `/env` on another machine. A path that resolves only on the submitter's
 //! machine would make `PATH` and Python silently fall back to the worker's own programs and packages.
 
+mod bytecode;
 mod interpreter;
 mod programs;
 mod python;
@@ -16,6 +17,7 @@ use std::{
 use tar::EntryType;
 use tempfile::NamedTempFile;
 
+pub(crate) use bytecode::restore_bytecode;
 pub(crate) use worker_check::check_programs;
 
 use self::{
@@ -33,6 +35,8 @@ pub(crate) struct PreparedEnvironment {
     pub unpacked_bytes: u64,
     /// The variables that activate the environment.
     pub variables: Vec<(String, String)>,
+    /// Whether workers may call [`restore_bytecode`].
+    pub has_current_bytecode: bool,
 }
 
 /// The entries of an archive by relative path, without its directories.
@@ -51,6 +55,7 @@ enum Entry {
 
 /// Returns the directory or archive `source` in the form that workers unpack.
 pub(crate) fn prepare_environment(source: &Path) -> io::Result<PreparedEnvironment> {
+    let had_current_bytecode = bytecode::has_current_bytecode(source);
     let mut archive = source.is_dir().then(NamedTempFile::new).transpose()?;
     archive.iter().try_for_each(|archive| pack_directory(source, archive.as_file()))?;
     let get_path =
@@ -85,7 +90,14 @@ pub(crate) fn prepare_environment(source: &Path) -> io::Result<PreparedEnvironme
     if !replacements.is_empty() || !header_changes.is_empty() {
         archive = Some(rewrite_archive(&get_path(&archive), &replacements, &header_changes)?);
     }
-    Ok(PreparedEnvironment { unpacked_bytes: measure_archive(&get_path(&archive))?, archive, variables })
+    // A source or a cache can change during the packing.
+    let has_current_bytecode = had_current_bytecode && bytecode::has_current_bytecode(source);
+    Ok(PreparedEnvironment {
+        unpacked_bytes: measure_archive(&get_path(&archive))?,
+        archive,
+        variables,
+        has_current_bytecode,
+    })
 }
 
 /// Returns the directory that holds all files, as in an archive of `tar c DIRECTORY`, if it has a `bin`.

@@ -218,6 +218,7 @@ impl JobRun {
             task_input: self.spec.task_inputs.get(index as usize).cloned(),
             discard_files: self.summary.discard_files,
             saves_files: self.spec.extension.output_prefix.is_some(),
+            has_current_bytecode: self.summary.has_current_bytecode,
             resources: self.spec.extension.resources,
             pinned_array: self.summary.has_open_array.then(|| self.spec.array.clone()),
             ..Lease::new(self.summary.header.clone(), index, self.spec.definition.clone())

@@ -26,6 +26,7 @@ use tokio::{fs, io::AsyncWriteExt, sync::OnceCell};
 use crate::{
     JobError, PinnedArchive, PinnedFile, Result,
     archive::{ENTRY_OVERHEAD_BYTES, unpack_archive},
+    environment::restore_bytecode,
     error::is_out_of_space,
     run_blocking,
     sandbox::{FIXED_FILE_TIME_SECONDS, MountIndex, ScratchDirectory},
@@ -42,7 +43,7 @@ const ENVIRONMENT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 #[derive(Clone, Copy, BorshSerialize)]
 pub(super) enum Content<'a> {
     Files(&'a [PinnedFile]),
-    Archive(&'a PinnedArchive),
+    Archive { archive: &'a PinnedArchive, has_current_bytecode: bool },
 }
 
 pub(super) struct MountCache {
@@ -75,7 +76,7 @@ impl MountCache {
         let mount = self.reserve_mount(content)?;
         let create_directory = || async {
             let directory = self.download_content(content, mount.clone()).await?;
-            let keeps_file_times = matches!(content, Content::Archive(_));
+            let keeps_file_times = matches!(content, Content::Archive { .. });
             let normalize =
                 move || normalize_metadata(directory.path(), keeps_file_times).map(|()| directory);
             run_blocking(normalize).await.map_err(JobError::from)
@@ -114,7 +115,7 @@ impl MountCache {
                     FILE_RETENTION,
                 )
             }
-            Content::Archive(archive) => {
+            Content::Archive { archive, .. } => {
                 (archive.file.size.saturating_add(archive.unpacked_bytes), ENVIRONMENT_RETENTION)
             }
         };
@@ -146,9 +147,9 @@ impl MountCache {
     }
 
     async fn download_content(&self, content: Content<'_>, mount: Arc<Mount>) -> Result<TempDir> {
-        let archive = match content {
+        let (archive, has_current_bytecode) = match content {
             Content::Files(files) => return self.download_files(files).await,
-            Content::Archive(archive) => archive.clone(),
+            Content::Archive { archive, has_current_bytecode } => (archive.clone(), has_current_bytecode),
         };
         let download = self.download_files(std::slice::from_ref(&archive.file)).await?;
         let unpacked = TempDir::new_in(&self.directory)?;
@@ -168,6 +169,7 @@ impl MountCache {
             let path = download.path().join(archive.file.path);
             mount.implicit_bytes.store(0, Ordering::Relaxed);
             match unpack_archive(&path, unpacked.path(), archive.unpacked_bytes, reserve_directory) {
+                Ok(()) if has_current_bytecode => Ok(restore_bytecode(unpacked.path()).map(|()| unpacked)?),
                 Ok(()) => Ok(unpacked),
                 Err(error) if is_out_of_space(&error) => Err(error.into()),
                 Err(error) => Err(JobError::Invalid(format!("cannot unpack the environment: {error}"))),

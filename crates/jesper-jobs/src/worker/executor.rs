@@ -106,11 +106,13 @@ impl Executor {
         {
             contents.extend((!files.is_empty()).then_some((guest_path, Content::Files(files))));
         }
-        contents.extend(environment.as_ref().map(|archive| ("/env", Content::Archive(archive))));
+        contents.extend(environment.as_ref().map(|archive| {
+            ("/env", Content::Archive { archive, has_current_bytecode: lease.has_current_bytecode })
+        }));
         let mut held_mounts = Vec::new();
         for (guest_path, content) in contents {
             let (host_path, mount) = self.cache.prepare_mount(content).await?;
-            if matches!(content, Content::Archive(_)) && program.runtime == Runtime::Native {
+            if matches!(content, Content::Archive { .. }) && program.runtime == Runtime::Native {
                 let (host_path, variables) = (host_path.clone(), invocation.variables.clone());
                 run_blocking(move || check_programs(&host_path, &variables)).await?;
             }

@@ -154,3 +154,17 @@ fn file_whose_name_is_not_utf8_is_refused() {
     command.env("JESPER_CONFIG", pool.get_client_config_path(0)).current_dir(pool.get_path(""));
     run_command(command.args(["-ec", script, EXECUTABLE]), &[]).assert_failure(2, "is not UTF-8");
 }
+
+#[test]
+fn bytecode_caches_are_used_only_if_they_match_their_sources() {
+    let pool = JobPool::start(|_| {});
+    pool.write_file("packages/model.py", "VERSION = 1");
+    run_shell(
+        &pool,
+        "touch -d 2020-01-01 packages/model.py; /usr/bin/python3 -m compileall --invalidation-mode timestamp packages",
+    );
+    pool.write_file("import.sh", "python3 -v -c 'import model; print(model.VERSION)' 2>/tmp/log; grep -c 'matches /env/model.py' /tmp/log; true");
+    assert_eq!(pool.run_job("import.sh --environment packages"), "1\n1\n");
+    pool.write_file("packages/model.py", "VERSION = 2");
+    assert_eq!(pool.run_job("import.sh --environment packages"), "2\n0\n");
+}
