@@ -70,7 +70,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        install = [sys.executable, "-m", "pip", "install", "--quiet", "--target", directory / "packages", "pandas"]
+        install = [sys.executable, "-m", "pip", "install", "--quiet", f"--target={directory / 'packages'}", "pandas"]
         subprocess.run(install, check=True)
         for name, source in PROGRAMS.items():
             (directory / name).write_text(source)
