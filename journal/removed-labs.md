@@ -18,3 +18,6 @@ Replicas therefore erase at different times, which had two consequences. One tha
 And the later one would report the others for failed audits, which replaces them in other labs' shards, so audits of such a shard blame nobody.
 
 A removal without a period keeps the data, as all earlier ones did. A second certificate can add or extend a period. The longest wins in any order, so it needs no reservation.
+
+The simulator confirms both: without the record a replica reopens the shard, takes its own receipts for proof of an old disk and gives up its incarnation; without the exemption
+the late replica fails its peers' audits. That first result also showed that the record must precede the erasure in the log. The first version wrote it afterwards.

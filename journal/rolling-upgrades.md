@@ -28,3 +28,7 @@ A majority of sponsors can stop every node by activating a level that does not e
 
 A second build of the workspace would take minutes of CI, and a patch for it would decay. A debug binary instead acts as the next release if `JESPER_TEST_NEXT_LEVEL` is set.
 It then has a further variant of `PeerMessage` and of the log's `Event`, whose decoders fail in every other process. The price is those two dead tags in a release build.
+
+`tests/promises/test_upgrade.py` restarts 14 nodes lab by lab under load from clients of both levels, takes one back, activates the level and checks the history, in 20 to 27 s.
+No record operation was refused in seven runs on a busy machine. The test fails if the new entry is written before the activation, because the node cannot go back,
+and if an unknown message closes its connection. It does not show a build with a raised `RELEASE_LEVEL`, nor a new signed format.

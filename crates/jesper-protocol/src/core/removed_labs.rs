@@ -11,8 +11,11 @@ use crate::{SECOND, context::Context, shard::LocalShard};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Erasure {
-    Pending { since_uptime: i64 },
-    Done,
+    Pending {
+        since_uptime: i64,
+    },
+    /// Only a crash leaves a shard, which the next tick erases.
+    Due,
 }
 
 impl Core {
@@ -28,10 +31,13 @@ impl Core {
                     if u64::try_from(uptime - since_uptime)
                         .is_ok_and(|age| age / SECOND >= period_seconds) =>
                 {
+                    // This precedes the erasure in the log. A replica that opened an erased shard would take its own
+                    // receipts for proof of an old disk.
+                    write_erasure(&mut self.context, &lab, Erasure::Due);
                     self.erase_shards(&lab);
-                    write_erasure(&mut self.context, &lab, Erasure::Done);
                 }
-                Some(_) => {}
+                Some(Erasure::Pending { .. }) => {}
+                Some(Erasure::Due) => self.erase_shards(&lab),
             }
         }
     }
@@ -48,18 +54,20 @@ impl Core {
             LocalShard::delete_metadata(context, &id);
             self.ages.replace_shard(&mut context.ledger, &id, &[]);
         }
-        tracing::info!(
-            lab = context.membership.get_lab_name(lab),
-            shard_count,
-            "erased the data of a removed lab"
-        );
+        if shard_count > 0 {
+            tracing::info!(
+                lab = context.membership.get_lab_name(lab),
+                shard_count,
+                "erased the data of a removed lab"
+            );
+        }
     }
 }
 
-/// Returns whether this node has erased the shards of `owner`. Opening one would copy it from a later replica.
+/// Returns whether this node has begun to erase the shards of `owner`. Opening one would copy it from a later replica.
 pub(super) fn is_erased(context: &Context, owner: &LabId) -> bool {
     context.membership.get_lab(owner).is_some_and(|lab| lab.is_removed())
-        && matches!(read_erasure(context, owner), Some(Erasure::Done))
+        && matches!(read_erasure(context, owner), Some(Erasure::Due))
 }
 
 fn read_erasure(context: &Context, lab: &LabId) -> Option<Erasure> {

@@ -60,8 +60,13 @@ pub fn erase_removed_lab_after_uptime(
         simulation.get_core(replicas[0]).map(|core| core.get_status().counters.failed_audits);
     ensure!(failed_audit_count == Some(0), NoFalseConviction, "{failed_audit_count:?} audits have failed");
 
-    // A learner, which stood in for the replica that was down, can have copied the shard meanwhile.
-    simulation.run_for(30 * SECOND)?;
+    // The power fails while the erasure is being written, which can also lose a quarter of the process's uptime.
+    simulation.wait_until(SECOND / 10_000, 30 * SECOND, |simulation| {
+        Ok(require_holders(simulation, &replicas, &[]).err().map(|_| "the last replica keeps its copy"))
+    })?;
+    simulation.restart_immediately(replicas[0])?;
+    simulation.run_for(PERIOD / 2)?;
+    // A learner, which stood in for the replica that was down, can have copied the shard too.
     require_holders(simulation, &Vec::from_iter(0..simulation.nodes.len()), &[])
 }
 
