@@ -88,6 +88,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [large-values-and-snapshots](large-values-and-snapshots.md) | Large values, removal and snapshots consist of ordinary records |
 | [inline-limit](inline-limit.md) | Values below 1 MiB stay inline, which is two to three times as fast for one caller |
 | [value-distribution](value-distribution.md) | Values reach the replicas through a relay before their commits; the owner sends 1.01 bytes per byte instead of 5 |
+| [chunk-reuse](chunk-reuse.md) | A version that extends the current one shares its chunks, and a killed put resumes |
 | [chunk-removal](chunk-removal.md) | Chunks are removed only after a saved record that no loss has undone |
 | [long-histories](long-histories.md) | Skip hashes prove an old version without the later ones |
 | [trimming](trimming.md) | An owner-signed trim point frees expired headers, and readers see it |
@@ -115,6 +116,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [python-caches](python-caches.md) | Each cached read is checked against the pool, and caches that cannot be checked are refused |
 | [python-duckdb](python-duckdb.md) | Files that DuckDB opens have a position per thread, which ends its wrong sums |
 | [s3-allowlist](s3-allowlist.md) | The gateway refuses every parameter that it does not implement |
+| [client-open-files](client-open-files.md) | Clients bound their connections; the gateway keeps slow requests alive and lists directories concurrently |
 | [gateway-and-command-speed](gateway-and-command-speed.md) | What limits large transfers through the gateway, its clients included |
 
 ## Speed and scale

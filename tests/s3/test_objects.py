@@ -176,3 +176,14 @@ def test_unusual_keys_survive_every_operation(s3, bucket):
     result = s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key} for key in keys]})
     assert [item["Key"] for item in result["Deleted"]] == keys
     assert list_keys(s3, bucket) == []
+
+
+def test_copy_onto_itself_stores_no_chunk_again(pool, s3, bucket, target):
+    value = os.urandom(2 * MIB + 1)
+    etag = s3.put_object(**target, Body=value)["ETag"]
+    result = s3.copy_object(**target, CopySource=target, MetadataDirective="REPLACE", Metadata={"mtime": "1"})
+    head = s3.head_object(**target)
+    assert result["CopyObjectResult"]["ETag"] == head["ETag"] == etag
+    assert head["Metadata"] == {"mtime": "1"}
+    assert read_object(s3, target) == value
+    assert sum(f"/{bucket}/" in row["key"] for row in pool.read_rows("ls", "lab-00:_chunks/")) == 3

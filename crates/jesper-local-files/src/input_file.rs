@@ -3,13 +3,15 @@
 mod mappings;
 
 use std::fs::{File, Metadata};
-use std::io::{self, Seek};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use jesper_client::{Client, PutOptions, StagedValue};
+use jesper_client::{
+    CHUNK_BYTES, Client, Error, Object, ObjectError, ObjectResult, PutOptions, Saved, StagedValue,
+};
 use jesper_types::Key;
 use tokio_util::io::InspectReader;
 
@@ -28,6 +30,17 @@ pub struct InputFile {
     pub metadata: Metadata,
     /// The checksum before the first read, if a write may leave the timestamps unchanged.
     checksum: Option<blake3::Hash>,
+}
+
+struct HashingReader {
+    file: File,
+    hasher: blake3::Hasher,
+}
+
+impl Read for HashingReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer).inspect(|&length| _ = self.hasher.update(&buffer[..length]))
+    }
 }
 
 impl InputFile {
@@ -74,7 +87,59 @@ impl InputFile {
         inspect: impl FnMut(&[u8]),
     ) -> Result<StagedValue> {
         let reader = InspectReader::new(tokio::fs::File::from_std(self.file.try_clone()?), inspect);
-        let staged = client.stage_stream(key, reader, options).await?;
+        self.discard_if_modified(client.stage_stream(key, reader, options).await?).await
+    }
+
+    /// Saves the rest of the file under `key` if that starts with the key's current value, and uploads only the remainder.
+    /// Otherwise it returns `None` and restores the file's position. `build_options` gets the checksum of the new value.
+    pub async fn try_save_as_append(
+        &self,
+        client: &Client,
+        key: &Key,
+        build_options: impl FnOnce(blake3::Hash) -> PutOptions,
+        record_progress: impl Fn(u64),
+    ) -> Result<Option<(Saved, blake3::Hash)>> {
+        if !self.metadata.is_file() || self.metadata.len() < CHUNK_BYTES as u64 {
+            return Ok(None);
+        }
+        let (position, mut hasher) = ((&self.file).stream_position()?, Box::new(blake3::Hasher::new()));
+        // A put needs neither the read permission nor a readable value.
+        if let Ok(Some((object, prefix_hasher))) = self.find_prefix(client, key).await {
+            *hasher = prefix_hasher;
+            let reader = InspectReader::new(tokio::fs::File::from_std(self.file.try_clone()?), |bytes| {
+                hasher.update(bytes);
+                record_progress(bytes.len() as u64);
+            });
+            if let Some(staged) = object.stage_append(reader).await? {
+                match self.discard_if_modified(staged).await?.commit(build_options(hasher.finalize())).await {
+                    Err(ObjectError::Record(Error::Conflict { .. })) => {}
+                    result => return Ok(Some((result?, hasher.finalize()))),
+                }
+            }
+        }
+        (&self.file).seek(io::SeekFrom::Start(position))?;
+        Ok(None)
+    }
+
+    /// Returns the current version of `key` and a hasher of its value, if the file continues with that.
+    async fn find_prefix(
+        &self,
+        client: &Client,
+        key: &Key,
+    ) -> ObjectResult<Option<(Object, blake3::Hasher)>> {
+        let object = client.get(client.lab(), key).await?;
+        if object.info.size > self.metadata.len() {
+            return Ok(None);
+        }
+        let mut reader = HashingReader { file: self.file.try_clone()?, hasher: blake3::Hasher::new() };
+        let runtime = tokio::runtime::Handle::current();
+        let compare = move || {
+            Ok(runtime.block_on(object.is_prefix_of(&mut reader))?.then_some((object, reader.hasher)))
+        };
+        tokio::task::spawn_blocking(compare).await.map_err(io::Error::from)?
+    }
+
+    async fn discard_if_modified(&self, staged: StagedValue) -> Result<StagedValue> {
         if let Err(error) = self.require_unmodified() {
             staged.discard().await?;
             return Err(error);

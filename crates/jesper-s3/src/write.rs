@@ -14,7 +14,7 @@ use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use crate::access::refuse_version_id;
 use crate::attributes::{
-    Attributes, CHECKSUM_PREFIX, build_checksum_headers, collect_metadata, get_stored_etag,
+    Attributes, CHECKSUM_PREFIX, ETAG, build_checksum_headers, collect_metadata, get_stored_etag,
 };
 use crate::body::HashedBody;
 use crate::buckets::Bucket;
@@ -44,7 +44,7 @@ impl Gateway {
         Ok(S3Response::with_headers(output, build_checksum_headers(&digests)))
     }
 
-    /// Records never share chunks, so a copy streams the value through the gateway.
+    /// Keys never share chunks, so a copy to another key streams the value through the gateway.
     pub async fn write_copy(&self, request: S3Request<CopyObjectInput>) -> S3Result<CopyObjectOutput> {
         let S3Request { input, headers, .. } = request;
         let key = self.build_destination_key(&input.bucket, &input.key, &headers).await?;
@@ -65,10 +65,27 @@ impl Gateway {
         if algorithms.is_empty() {
             algorithms = list_requested_algorithms(&build_checksum_headers(&source.info.metadata.system))?;
         }
-        let body = HashedBody::new(stream_bytes(&source, 0..source.info.size), &algorithms);
         let source_version = self.find_in_place_version(&input.copy_source, &source, &key);
-        let save =
-            |condition| self.save_body(&key, body, PutOptions { condition, metadata, visibility: None });
+        let mut stored_digests = source.info.metadata.system.clone();
+        stored_digests.retain(|name, _| name == ETAG || name.starts_with(CHECKSUM_PREFIX));
+        let keeps_digests = source_version.is_some()
+            && stored_digests.contains_key(ETAG)
+            && list_requested_algorithms(&headers)?
+                .iter()
+                .all(|algorithm| stored_digests.contains_key(*algorithm));
+        let save = async |condition| {
+            let mut options = PutOptions { condition, metadata, visibility: None };
+            if keeps_digests && let Some(staged) = source.stage_append(&[][..]).await.map_s3_error()? {
+                options.metadata.system.extend(stored_digests.clone());
+                return Ok((staged.commit(options).await.map_s3_error()?, stored_digests));
+            }
+            self.save_body(
+                &key,
+                HashedBody::new(stream_bytes(&source, 0..source.info.size), &algorithms),
+                options,
+            )
+            .await
+        };
         let (saved, digests) = save_copy(condition, source_version, save).await?;
         let last_modified =
             Some((SystemTime::UNIX_EPOCH + Duration::from_micros(saved.header.modified_at)).into());

@@ -56,6 +56,7 @@ pub enum Rule {
     AgeQuorum,
     AdoptAges,
     CancelManifest,
+    SpareAppends,
     TrimOnlyRemovedVersions,
     VerifyTrimPoint,
     KeepReservedHistory,

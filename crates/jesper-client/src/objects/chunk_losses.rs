@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RECEIPTS_NAMESPACE, RecordHeader, ShardId};
 
-use super::manifest::{ChunkKeys, ChunkReference, ManifestStep};
+use super::manifest::{ChunkKeys, ChunkReference};
 use super::part::SavedChunk;
 use super::{
     Client, Envelope, MAX_CHUNKS_IN_FLIGHT, ObjectError, ObjectInfo, ObjectResult, Upload, UploadId,
@@ -208,17 +208,7 @@ impl Client {
             }
             ObjectResult::Ok(())
         };
-        let (mut cursor, mut references) = (object.open_manifest(0..object.info.size)?, Vec::new());
-        while let Some(step) = cursor.take_step() {
-            match step {
-                ManifestStep::Index(reference) => {
-                    object.load_index_chunk(&mut cursor, &reference).await?;
-                    references.push(reference);
-                }
-                ManifestStep::Data(reference, _) => references.push(reference),
-            }
-        }
-        stream::iter(references)
+        stream::iter(object.list_all_references().await?)
             .map(Ok)
             .try_for_each_concurrent(MAX_HEADER_READS_PER_VALUE, check_chunk)
             .await

@@ -1,7 +1,7 @@
 //! Authenticated encryption of the values, chunks and metadata of private records.
 //!
-//! A message is its AES-256-GCM ciphertext, tag and random nonce. The nonce is stored, never derived from a
-//! position, because a retried multipart upload encrypts different bytes at one position.
+//! A message is its AES-256-GCM ciphertext, tag and nonce. The nonce is random or a keyed hash of the plaintext, and
+//! never depends on a position alone, because a resumed upload can encrypt different bytes at one position.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
@@ -16,6 +16,7 @@ pub(crate) enum Purpose {
     Metadata = 0,
     Value = 1,
     Chunk = 2,
+    ChunkKeys = 3,
 }
 
 /// Encrypts and decrypts under one record key. Without a key (a shared record) both are the identity.
@@ -27,8 +28,23 @@ pub(crate) struct RecordCipher {
 impl RecordCipher {
     /// Encrypts in place if `plaintext` is unshared and has [`ENCRYPTION_OVERHEAD`] bytes of spare capacity.
     pub(crate) fn encrypt(&self, purpose: Purpose, plaintext: Bytes) -> Bytes {
+        if self.record_key.is_none() {
+            plaintext
+        } else {
+            self.encrypt_with_nonce(purpose, rand::random(), plaintext)
+        }
+    }
+
+    /// As [`Self::encrypt`], but equal arguments give equal messages. Different `context`s hide that plaintexts are equal.
+    pub(crate) fn encrypt_repeatably(&self, purpose: Purpose, context: &[u8], plaintext: Bytes) -> Bytes {
+        let Some(key) = &self.record_key else { return plaintext };
+        let nonce_key = key.derive_child("nonce", &[&[purpose as u8], context]);
+        let nonce = blake3::keyed_hash(nonce_key.as_bytes(), &plaintext).as_bytes().as_chunks().0[0];
+        self.encrypt_with_nonce(purpose, nonce, plaintext)
+    }
+
+    fn encrypt_with_nonce(&self, purpose: Purpose, nonce: [u8; NONCE_LEN], plaintext: Bytes) -> Bytes {
         let Some(key) = self.expand_key() else { return plaintext };
-        let nonce: [u8; NONCE_LEN] = rand::random();
         let mut buffer = Vec::from(plaintext);
         buffer.reserve_exact(ENCRYPTION_OVERHEAD);
         key.seal_in_place_append_tag(
@@ -50,10 +66,6 @@ impl RecordCipher {
         let length = key.open_in_place(nonce, Aad::from([purpose as u8]), ciphertext).ok()?.len();
         buffer.truncate(length);
         Some(buffer.into())
-    }
-
-    pub(crate) fn get_plaintext_size(&self, message_size: u64) -> Option<u64> {
-        compute_plaintext_size(message_size, self.record_key.is_some())
     }
 
     /// Returns a public commitment to the key. AES-GCM alone lets an owner craft one ciphertext that

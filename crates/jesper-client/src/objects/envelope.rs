@@ -97,9 +97,19 @@ impl ObjectInfo {
         self.cipher.as_ref()?.record_key.clone()
     }
 
-    /// Returns the plaintext of this object's inline value or chunk, which must have `size` bytes.
+    /// Returns the plaintext of this object's inline value, which must have `size` bytes.
     pub(crate) fn decrypt(&self, purpose: Purpose, stored: Bytes, size: u64) -> ObjectResult<Bytes> {
         let cipher = self.cipher.as_ref().ok_or_else(|| ObjectError::NoDataKey(self.key().clone()))?;
+        self.decrypt_with(cipher, purpose, stored, size)
+    }
+
+    pub(super) fn decrypt_with(
+        &self,
+        cipher: &RecordCipher,
+        purpose: Purpose,
+        stored: Bytes,
+        size: u64,
+    ) -> ObjectResult<Bytes> {
         let plaintext = cipher.decrypt(purpose, stored).filter(|plaintext| plaintext.len() as u64 == size);
         plaintext.ok_or_else(|| self.create_malformed_error("its bytes do not decrypt to the declared size"))
     }

@@ -80,11 +80,11 @@ impl Client {
         let permit = self.acquire_history_permit(&latest, 1).await;
         let index = self.read_manifest_index(&latest.key).await?;
         drop(permit);
-        let (retained, mut byte_count) = (index.list_retained_uploads(), 0);
-        for (_, id) in index.list_removed_uploads() {
-            if has_chunks(id) {
-                byte_count += self.purge_chunks_except(&latest.key, id, &retained).await?;
-            }
+        let (mut ids, mut byte_count) =
+            (Vec::from_iter(index.list_removed_uploads().into_iter().map(|(_, id)| id)), 0);
+        ids.dedup();
+        for id in ids.into_iter().filter(|&id| has_chunks(id)) {
+            byte_count += self.purge_chunks_except(&latest.key, id, None, &index).await?;
         }
         Ok(byte_count)
     }

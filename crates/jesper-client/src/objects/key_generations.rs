@@ -110,7 +110,10 @@ impl Client {
         }
     }
 
-    fn get_current_generation(&self, visibility: Visibility) -> Result<Option<GenerationId>, Error> {
+    pub(super) fn get_current_generation(
+        &self,
+        visibility: Visibility,
+    ) -> Result<Option<GenerationId>, Error> {
         if visibility == Visibility::Shared {
             return Ok(None);
         }

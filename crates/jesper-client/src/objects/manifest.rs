@@ -18,10 +18,12 @@ pub(crate) const STRIPE_COUNT: u8 = 16;
 const MAX_MANIFEST_DEPTH: usize = 4;
 /// Follows the list of a manifest, and precedes its zeros. A manifest of version 1 ends with its list.
 const MANIFEST_VERSION: u8 = 2;
+/// Replaces it if the chunks have keys of their own, and precedes the encrypted list of the inherited ones.
+const KEYED_MANIFEST_VERSION: u8 = 3;
 /// What an expiry can add to its key's charge besides the key: the longest metadata, and a header with 40 ranges.
 const MAX_EXPIRY_BYTES: usize = MAX_METADATA_BYTES + 1024;
 
-/// Identifies one upload. No two records share an upload, and so none share a chunk.
+/// Identifies one upload. No two keys share an upload, and so none share a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct UploadId(pub(crate) [u8; 16]);
 
@@ -35,7 +37,7 @@ pub(crate) struct ChunkReference {
     pub(crate) is_index: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChunkName {
     pub(crate) stripe: u8,
     pub(crate) part_id: u64,
@@ -70,20 +72,37 @@ pub(crate) enum ManifestStep {
 ///
 /// Far above its quota, a lab can save only an expiry that frees more than it adds. The chunks do not count, because
 /// they are other records and must outlive the expiry. So the manifest is padded to the size of one.
-pub(crate) fn encode_manifest(key: &Key, references: &[ChunkReference]) -> Vec<u8> {
-    let mut manifest = encode(&(references, MANIFEST_VERSION));
+pub(crate) fn encode_manifest(
+    key: &Key,
+    references: &[ChunkReference],
+    encrypted_keys: Option<&[u8]>,
+) -> Vec<u8> {
+    let mut manifest = match encrypted_keys {
+        None => encode(&(references, MANIFEST_VERSION)),
+        Some(keys) => encode(&(references, KEYED_MANIFEST_VERSION, keys)),
+    };
     manifest.resize(manifest.len().max(MAX_EXPIRY_BYTES + key.as_bytes().len()), 0);
     manifest
 }
 
 /// Decodes a manifest of any version, or an index chunk.
-fn decode_references(mut encoded: &[u8]) -> Option<Vec<ChunkReference>> {
+pub(super) fn decode_references(encoded: &[u8]) -> Option<Vec<ChunkReference>> {
+    Some(decode_manifest(encoded)?.0)
+}
+
+/// Returns `None` for a manifest before version 3, or one that does not decode.
+pub(super) fn find_encrypted_keys(manifest: &[u8]) -> Option<Vec<u8>> {
+    decode_manifest(manifest)?.1
+}
+
+fn decode_manifest(mut encoded: &[u8]) -> Option<(Vec<ChunkReference>, Option<Vec<u8>>)> {
     let references = BorshDeserialize::deserialize(&mut encoded).ok()?;
-    match encoded {
-        [] => Some(references),
-        [MANIFEST_VERSION, padding @ ..] if padding.iter().all(|&byte| byte == 0) => Some(references),
-        _ => None,
-    }
+    let encrypted_keys = match encoded.split_off_first() {
+        None | Some(&MANIFEST_VERSION) => None,
+        Some(&KEYED_MANIFEST_VERSION) => Some(BorshDeserialize::deserialize(&mut encoded).ok()?),
+        Some(_) => return None,
+    };
+    encoded.iter().all(|&byte| byte == 0).then_some((references, encrypted_keys))
 }
 
 impl ChunkKeys {
@@ -229,16 +248,19 @@ mod tests {
     }
 
     #[test]
-    fn both_versions_match_the_golden_bytes() {
+    fn all_versions_match_the_golden_bytes() {
         let (key, references) = (Key::new("raw", "a").unwrap(), vec![create_reference(3, 5, false)]);
         let list = format!("0100000000{}03000000{}050000000000000000", "00".repeat(8), "00".repeat(32));
         let decode_hex = |trailer| decode_references(&hex::decode(format!("{list}{trailer}")).unwrap());
         let padded = format!("02{}", "00".repeat(5120 + key.as_bytes().len() - list.len() / 2 - 1));
-        assert_eq!(hex::encode(encode_manifest(&key, &references)), format!("{list}{padded}"));
-        for trailer in ["", "02", &padded] {
+        assert_eq!(hex::encode(encode_manifest(&key, &references, None)), format!("{list}{padded}"));
+        let keyed = encode_manifest(&key, &references, Some(b"k"));
+        assert!(hex::encode(&keyed).starts_with(&format!("{list}03010000006b00")));
+        assert_eq!(find_encrypted_keys(&keyed), Some(b"k".into()));
+        for trailer in ["", "02", &padded, "0300000000"] {
             assert_eq!(decode_hex(trailer), Some(references.clone()));
         }
-        for trailer in ["00", "03", "020001"] {
+        for trailer in ["00", "03", "020001", "030000000001", "04"] {
             assert_eq!(decode_hex(trailer), None);
         }
     }
@@ -251,7 +273,7 @@ mod tests {
             let mutation = Mutation { key: key.clone(), operation, author, request_id };
             mutation.derive_header(current.map(|header| (header, hash)), counter, 0).unwrap()
         };
-        let manifest = encode_manifest(&key, &[create_reference(0, 1, false)]);
+        let manifest = encode_manifest(&key, &[create_reference(0, 1, false)], None);
         let byte_count = manifest.len() as u64;
         let first = apply(Operation::Put { value: manifest.into(), metadata: Vec::new() }, None);
         let metadata = vec![0; MAX_METADATA_BYTES];

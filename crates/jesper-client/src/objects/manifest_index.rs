@@ -89,9 +89,9 @@ impl ManifestIndex {
         self.list_uploads_by_removal(true)
     }
 
-    /// Returns the first version that refers to upload `id`.
-    pub(super) fn find_manifest(&self, id: UploadId) -> Option<&RecordHeader> {
-        self.manifests.iter().find(|(_, other)| *other == id).map(|(header, _)| header)
+    /// Returns the versions that refer to upload `id`, oldest first.
+    pub(super) fn list_manifests(&self, id: UploadId) -> impl DoubleEndedIterator<Item = &RecordHeader> {
+        self.manifests.iter().filter(move |(_, other)| *other == id).map(|(header, _)| header)
     }
 
     fn list_uploads_by_removal(&self, is_removed: bool) -> Vec<(&RecordHeader, UploadId)> {

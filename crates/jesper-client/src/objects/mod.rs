@@ -3,6 +3,7 @@
 //! It keeps no durable state of its own. Nodes see its chunks, manifests and markers as ordinary records.
 
 mod address;
+mod chunk_cipher;
 mod chunk_losses;
 mod chunk_windows;
 mod cipher;
@@ -35,7 +36,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use address::{Address, AddressError, format_key};
-pub(crate) use cipher::Purpose;
+pub(crate) use chunk_cipher::ChunkCiphers;
+pub(crate) use cipher::{ENCRYPTION_OVERHEAD, Purpose};
 pub use comparison::compare_value_offline;
 pub use data_key_check::{DATA_KEY_SERVICE_NAME, compare_data_key};
 pub(crate) use envelope::Envelope;
@@ -83,6 +85,7 @@ pub struct Client {
     history_permits: Arc<Semaphore>,
     manifest_cache: Arc<manifest_index::ManifestCache>,
     inline_limit: usize,
+    resume_directory: Option<Arc<Path>>,
 }
 
 impl Client {
@@ -110,6 +113,7 @@ impl Client {
             history_permits: Arc::new(Semaphore::new(history_window::MAX_HISTORY_BYTES_IN_FLIGHT as usize)),
             manifest_cache: Arc::default(),
             inline_limit: DEFAULT_INLINE_LIMIT,
+            resume_directory: None,
         }
     }
 

@@ -1,14 +1,15 @@
 //! Parts: runs of chunks that are uploaded concurrently and then composed into one value.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 
 use bytes::{BufMut, Bytes};
+use futures::TryFutureExt;
 use jesper_types::{ShardId, encode};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::cipher::{ENCRYPTION_OVERHEAD, Purpose};
+use super::cipher::ENCRYPTION_OVERHEAD;
 use super::manifest::{ChunkName, ChunkReference, STRIPE_COUNT};
 use super::{CHUNK_BYTES, Metadata, ObjectResult, Upload, UploadId};
 use crate::Error;
@@ -39,6 +40,9 @@ pub(super) struct SavedChunk {
     /// The shard that has confirmed or listed the chunk.
     pub shard: ShardId,
 }
+
+/// The chunks of interrupted attempts at a part, by index.
+pub(super) type ReusableChunks = HashMap<u32, Vec<SavedChunk>>;
 
 /// A part that has been read completely. Its last chunks can still be in flight.
 #[must_use = "a staged part takes effect only through save"]
@@ -92,7 +96,7 @@ impl Upload {
     /// As [`Self::write_part`], for a part that [`StagedPart::save`] then makes visible to other processes.
     pub async fn stage_part(&self, mut reader: impl AsyncRead + Unpin) -> ObjectResult<StagedPart> {
         let first_chunk = read_chunk(&mut reader).await?;
-        self.stage_chunks(self.client.generate_random(), first_chunk, reader).await
+        self.stage_chunks(self.client.generate_random(), first_chunk, reader, HashMap::new()).await
     }
 
     /// As [`Self::write_part`], with a `part_id` that no other part of this upload has.
@@ -102,14 +106,27 @@ impl Upload {
         mut reader: impl AsyncRead + Unpin,
     ) -> ObjectResult<Part> {
         let first_chunk = read_chunk(&mut reader).await?;
-        self.stage_chunks(part_id, first_chunk, reader).await?.into_part().await
+        self.stage_chunks(part_id, first_chunk, reader, HashMap::new()).await?.into_part().await
     }
 
-    pub(super) async fn stage_chunks(
+    /// Saves `first_chunk` and the rest of `reader` as the part of a put, which it aborts after a final error.
+    pub(super) async fn write_chunks(
+        &self,
+        part_id: u64,
+        first_chunk: Bytes,
+        reader: impl AsyncRead + Unpin,
+        reusable: ReusableChunks,
+    ) -> ObjectResult<Part> {
+        let part = self.stage_chunks(part_id, first_chunk, reader, reusable).and_then(StagedPart::into_part);
+        self.abort_on_error(part.await).await
+    }
+
+    async fn stage_chunks(
         &self,
         part_id: u64,
         first_chunk: Bytes,
         mut reader: impl AsyncRead + Unpin,
+        mut reusable: ReusableChunks,
     ) -> ObjectResult<StagedPart> {
         let mut part =
             StagedPart { upload: self.clone(), part_id, chunks: Vec::new(), tasks: VecDeque::new() };
@@ -117,9 +134,15 @@ impl Upload {
         let (mut chunk, mut permit) = (first_chunk, window.acquire_permit().await);
         while !chunk.is_empty() {
             let (upload, index, size) = (self.clone(), part.count_chunks(), chunk.len());
+            let candidates = reusable.remove(&(index as u32)).unwrap_or_default();
             part.tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let _permit = permit;
-                let value = upload.cipher.encrypt(Purpose::Chunk, chunk);
+                let is_equal =
+                    |saved: &SavedChunk| upload.chunk_ciphers.matches_chunk(&saved.reference, chunk.clone());
+                if let Some(saved) = candidates.into_iter().find(is_equal) {
+                    return Ok(saved);
+                }
+                let value = upload.chunk_ciphers.encrypt_chunk(part_id, index as u32, chunk);
                 upload.save_chunk(part_id, index, value, size as u64, false).await
             })));
             permit = window.acquire_permit().await;

@@ -5,10 +5,12 @@
 
 use std::collections::HashSet;
 
-use jesper_types::{HistoryRange, Key, RecordHeader};
+use jesper_types::fault_injection::{Rule, is_enforced};
+use jesper_types::{HistoryRange, Key};
 
-use super::manifest::{ChunkKeys, ManifestStep};
+use super::manifest::{ChunkKeys, ChunkName, ChunkReference, ManifestStep};
 use super::manifest_index::ManifestIndex;
+use super::upload::is_appended_part;
 use super::{Client, Object, ObjectResult, UploadId};
 use crate::{Consistency, ProvedPage, ReadOptions};
 
@@ -36,50 +38,58 @@ impl Client {
         }
     }
 
-    /// Purges the records of upload `id`, except the parts that a retained version in the `history` of `key`
-    /// refers to. Returns the bytes removed.
-    pub(super) async fn purge_unreferenced_chunks(
-        &self,
-        key: &Key,
-        id: UploadId,
-        history: &ProvedPage,
-    ) -> ObjectResult<u64> {
-        self.purge_chunks_except(key, id, &ManifestIndex::from_history(history).list_retained_uploads()).await
-    }
-
-    /// As [`Self::purge_unreferenced_chunks`], with the result of [`ManifestIndex::list_retained_uploads`].
+    /// Purges the records of upload `id` of `key`, or only its `part_id`, unless a retained version in `index` or a later
+    /// one can refer to them. The append of `part_id` must have ended. Returns the bytes removed.
     pub(super) async fn purge_chunks_except(
         &self,
         key: &Key,
         id: UploadId,
-        retained: &[(&RecordHeader, UploadId)],
+        part_id: Option<u64>,
+        index: &ManifestIndex,
     ) -> ObjectResult<u64> {
-        let mut part_ids = HashSet::new();
-        for &(header, upload_id) in retained {
-            if upload_id == id
-                && let Some(manifest) = self.records.get_value_of(self.lab(), header).await?
-            {
-                let info = self.describe_header(self.lab(), header.clone());
-                let object =
-                    Object { info, is_stale: false, client: self.clone(), stored: manifest.into_inner() };
-                part_ids.extend(object.list_part_ids().await?);
+        let (mut names, mut is_current) = (HashSet::new(), false);
+        let latest = index.last_link.as_ref();
+        for header in index.list_manifests(id) {
+            if latest.is_some_and(|latest| latest.is_removed(header.version)) {
+                continue;
+            }
+            is_current = latest.is_some_and(|latest| latest.version == header.version);
+            match self.records.get_value_of(self.lab(), header).await? {
+                Some(manifest) => {
+                    let info = self.describe_header(self.lab(), header.clone());
+                    let object =
+                        Object { info, is_stale: false, client: self.clone(), stored: manifest.into_inner() };
+                    names.extend(object.list_all_references().await?.iter().map(|reference| reference.name));
+                }
+                // The version has since been removed, and an append can have inherited its chunks first.
+                None if is_enforced(Rule::SpareAppends) => {
+                    let index = self.read_manifest_index(key).await?;
+                    return Box::pin(self.purge_chunks_except(key, id, part_id, &index)).await;
+                }
+                None => {}
             }
         }
-        self.purge_chunks(&ChunkKeys::new(key, id), &part_ids).await
+        let may_be_appended = is_current && is_enforced(Rule::SpareAppends);
+        let is_kept = |name: Option<ChunkName>| match (name, part_id) {
+            (Some(name), _) if names.contains(&name) => true,
+            (name, Some(part_id)) => name.is_none_or(|name| name.part_id != part_id),
+            (name, None) => may_be_appended && name.is_some_and(|name| is_appended_part(name.part_id)),
+        };
+        self.purge_records(self.list_chunks_except(&ChunkKeys::new(key, id), is_kept)).await
     }
 }
 
 impl Object {
-    /// Returns the `part_id` of every index and data chunk, at any depth of the manifest.
-    async fn list_part_ids(&self) -> ObjectResult<HashSet<u64>> {
-        let (mut cursor, mut part_ids) = (self.open_manifest(0..self.info.size)?, HashSet::new());
+    /// Returns every index and data chunk, at any depth of the manifest, in the order of a [`super::ManifestCursor`].
+    pub(super) async fn list_all_references(&self) -> ObjectResult<Vec<ChunkReference>> {
+        let (mut cursor, mut references) = (self.open_manifest(0..self.info.size)?, Vec::new());
         while let Some(ManifestStep::Index(reference) | ManifestStep::Data(reference, _)) = cursor.take_step()
         {
-            part_ids.insert(reference.name.part_id);
             if reference.is_index {
                 self.load_index_chunk(&mut cursor, &reference).await?;
             }
+            references.push(reference);
         }
-        Ok(part_ids)
+        Ok(references)
     }
 }

@@ -11,7 +11,7 @@ use jesper_types::test_hooks::reach_pause_point;
 use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RecordHeader};
 
-use super::manifest::{ChunkKeys, STRIPE_COUNT};
+use super::manifest::{ChunkKeys, ChunkName, STRIPE_COUNT};
 use super::manifest_index::ManifestIndex;
 use super::write::require_writable;
 use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
@@ -102,22 +102,14 @@ impl Client {
         is_selected: impl Fn(u64) -> bool,
     ) -> ObjectResult<u64> {
         let uploads = index.list_removed_uploads().into_iter();
-        let ids = Vec::from_iter(uploads.filter(|(header, _)| is_selected(header.version)).map(|(_, id)| id));
-        let retained = &index.list_retained_uploads();
+        let mut ids =
+            Vec::from_iter(uploads.filter(|(header, _)| is_selected(header.version)).map(|(_, id)| id));
+        ids.dedup();
         stream::iter(ids)
-            .map(|id| Box::pin(self.purge_chunks_except(key, id, retained)))
+            .map(|id| Box::pin(self.purge_chunks_except(key, id, None, index)))
             .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
             .try_fold(0, |total, byte_count| future::ok(total + byte_count))
             .await
-    }
-
-    /// Purges one upload's records, except the chunks of `kept_part_ids`. Returns the bytes removed.
-    pub(super) async fn purge_chunks(
-        &self,
-        chunk_keys: &ChunkKeys,
-        kept_part_ids: &HashSet<u64>,
-    ) -> ObjectResult<u64> {
-        self.purge_records(self.list_chunks_except(chunk_keys, kept_part_ids)).await
     }
 
     /// Purges the keys of `headers`, which are records of one upload. Returns the bytes removed.
@@ -135,15 +127,14 @@ impl Client {
         byte_counts.try_fold(0, |total, byte_count| future::ok(total + byte_count)).await
     }
 
+    /// `is_excepted` gets `None` for a record that is no chunk.
     pub(super) fn list_chunks_except<'a>(
         &self,
         chunk_keys: &'a ChunkKeys,
-        part_ids: &'a HashSet<u64>,
+        is_excepted: impl Fn(Option<ChunkName>) -> bool + Send + 'a,
     ) -> BoxStream<'a, ObjectResult<RecordHeader>> {
-        let is_excepted =
-            |key: &Key| chunk_keys.parse_chunk_key(key).is_some_and(|name| part_ids.contains(&name.part_id));
         self.list_chunks(chunk_keys)
-            .try_filter(move |header| future::ready(!is_excepted(&header.key)))
+            .try_filter(move |header| future::ready(!is_excepted(chunk_keys.parse_chunk_key(&header.key))))
             .boxed()
     }
 

@@ -11,9 +11,10 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use jesper_types::wire::Record;
 use jesper_types::{KeyRange, decode, encode};
 
-use super::manifest::{ChunkReference, STRIPE_COUNT};
+use super::cipher::compute_plaintext_size;
+use super::manifest::{ChunkKeys, ChunkReference, STRIPE_COUNT};
 use super::part::{SavedChunk, list_references};
-use super::{Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload};
+use super::{Client, Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload};
 use crate::ReadOptions;
 
 const PART_RECORD_PREFIX: &str = "parts/";
@@ -27,7 +28,6 @@ struct PartRecord {
     metadata: Bytes,
 }
 
-#[derive(Default)]
 struct SavedChunks {
     /// By `part_id` and index.
     references: HashMap<(u64, u32), SavedChunk>,
@@ -55,7 +55,11 @@ impl StagedPart {
 impl Upload {
     /// Returns the parts that [`StagedPart::save`] saved, by number. It reads the header of every chunk.
     pub async fn list_parts(&self) -> ObjectResult<BTreeMap<u32, Part>> {
-        let mut chunks = self.list_saved_chunks().await;
+        let (chunks, error) =
+            self.client.list_saved_chunks(&self.chunk_keys, self.cipher.record_key.is_some()).await;
+        let index_chunk =
+            |chunk: SavedChunk| ((chunk.reference.name.part_id, chunk.reference.name.index), chunk);
+        let mut chunks = SavedChunks { references: chunks.into_iter().map(index_chunk).collect(), error };
         let range = KeyRange::prefix(self.chunk_keys.build_key(0, PART_RECORD_PREFIX).as_bytes());
         let mut pages =
             self.client.records.scan_range(self.client.lab(), range, u64::MAX, ReadOptions::default());
@@ -66,33 +70,6 @@ impl Upload {
             }
         }
         Ok(parts)
-    }
-
-    async fn list_saved_chunks(&self) -> SavedChunks {
-        let scan_stripe = |stripe| {
-            self.client.scan_headers(
-                self.client.lab(),
-                self.chunk_keys.build_stripe_range(stripe),
-                u64::MAX,
-                false,
-            )
-        };
-        let (mut chunks, mut pages) =
-            (SavedChunks::default(), stream::select_all((0..STRIPE_COUNT).map(scan_stripe)));
-        while let Some(result) = pages.next().await {
-            let Ok(page) = result.map_err(|error| chunks.error = Some(error)) else { continue };
-            for Record { header, .. } in &page.records {
-                if let Some(name) = self.chunk_keys.parse_chunk_key(&header.key)
-                    && let Some(size) = self.cipher.get_plaintext_size(header.value_size.into())
-                {
-                    let reference = ChunkReference { name, hash: header.value_hash, size, is_index: false };
-                    chunks
-                        .references
-                        .insert((name.part_id, name.index), SavedChunk { reference, shard: page.shard.id });
-                }
-            }
-        }
-        chunks
     }
 
     /// Returns the number and the part in the latest version of `record` that lacks no chunk.
@@ -121,6 +98,30 @@ impl Upload {
             record = history.find_version(version).ok_or_else(create_error)?.clone();
         }
         Ok(None)
+    }
+}
+
+impl Client {
+    /// Lists the chunks of an upload as data chunks. Also returns why a stripe is incomplete, if one is.
+    pub(super) async fn list_saved_chunks(
+        &self,
+        chunk_keys: &ChunkKeys,
+        is_private: bool,
+    ) -> (Vec<SavedChunk>, Option<ObjectError>) {
+        let scan_stripe =
+            |stripe| self.scan_headers(self.lab(), chunk_keys.build_stripe_range(stripe), u64::MAX, false);
+        let mut pages = stream::select_all((0..STRIPE_COUNT).map(scan_stripe));
+        let (mut chunks, mut last_error) = (Vec::new(), None);
+        while let Some(result) = pages.next().await {
+            let Ok(page) = result.map_err(|error| last_error = Some(error)) else { continue };
+            chunks.extend(page.records.iter().filter_map(|Record { header, .. }| {
+                let name = chunk_keys.parse_chunk_key(&header.key)?;
+                let size = compute_plaintext_size(header.value_size.into(), is_private)?;
+                let reference = ChunkReference { name, hash: header.value_hash, size, is_index: false };
+                Some(SavedChunk { reference, shard: page.shard.id })
+            }));
+        }
+        (chunks, last_error)
     }
 }
 

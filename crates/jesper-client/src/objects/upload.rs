@@ -5,9 +5,13 @@
 //! therefore never refers to collected chunks, however long the uploader pauses. [`completion`] describes what
 //! follows `Closed`.
 
+mod append;
 mod collector;
 mod completion;
+mod resumption;
 
+use std::io::{self, Read, Write};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,10 +22,15 @@ use jesper_types::{
     Key, KeyRange, Operation, RecordHeader, RequestId, Salt, ShardId, UPLOADS_NAMESPACE, decode, encode,
 };
 
+pub(super) use self::append::is_appended_part;
+use self::append::{Base, Inheritance, derive_part_id};
 pub use self::collector::{UncertainUploads, UploadReport};
-use self::completion::{find_manifest, list_request_ids};
+use self::completion::list_request_ids;
+use self::resumption::ResumeFile;
+use super::chunk_cipher::ChunkCiphers;
 use super::cipher::RecordCipher;
 use super::manifest::ChunkKeys;
+use super::manifest_index::ManifestIndex;
 use super::{Client, Metadata, ObjectError, ObjectResult, PutOptions, UploadId, Visibility};
 use crate::{Error, ProvedPage, ReadOptions};
 
@@ -35,10 +44,15 @@ pub struct Upload {
     pub(super) client: Client,
     pub(super) chunk_keys: ChunkKeys,
     pub(super) cipher: RecordCipher,
+    pub(super) chunk_ciphers: Arc<ChunkCiphers>,
     marker: Marker,
     /// The shard that saved the first version of `marker`.
     pub(super) marker_shard: ShardId,
     metadata: Metadata,
+    inheritance: Option<Arc<Inheritance>>,
+    resume_file: Option<Arc<ResumeFile>>,
+    /// An interrupted put can have saved chunks that this one does not use.
+    is_resumed: bool,
 }
 
 /// An upload whose marker still exists.
@@ -56,6 +70,16 @@ struct Marker {
     visibility: Visibility,
     is_multipart: bool,
     state: State,
+    #[borsh(serialize_with = "Layout::serialize_trailer", deserialize_with = "Layout::deserialize_trailer")]
+    layout: Layout,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Layout {
+    Whole,
+    Append(Base),
+    /// The marker ends before this field, and the record key encrypts the chunks.
+    Unspecified,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,7 +100,7 @@ impl Client {
     /// Returns the upload `id` of `key`, unless it is completed or aborted.
     pub async fn resume_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Upload> {
         let (page, marker) = self.read_marker(key, id).await?;
-        if self.has_ended(&marker).await? {
+        if marker.get_base().is_some() || self.has_ended(&marker).await? {
             return Err(ObjectError::UploadNotOpen(id));
         }
         let cipher = self.create_cipher(key, marker.get_salt().as_ref())?;
@@ -129,7 +153,7 @@ impl Client {
         Ok(match marker.state {
             State::Open => false,
             State::Closed(_) => {
-                Box::pin(self.read_manifest_index(&marker.key)).await?.find_manifest(marker.id).is_some()
+                marker.find_manifest(&Box::pin(self.read_manifest_index(&marker.key)).await?).is_some()
             }
             State::Aborted => true,
         })
@@ -159,10 +183,27 @@ impl Client {
         metadata: Metadata,
         is_multipart: bool,
     ) -> ObjectResult<Upload> {
-        let metadata = &metadata;
+        self.open_upload_on(key, visibility, metadata, is_multipart, None).await
+    }
+
+    async fn open_upload_on(
+        &self,
+        key: &Key,
+        visibility: Visibility,
+        metadata: Metadata,
+        is_multipart: bool,
+        base: Option<Base>,
+    ) -> ObjectResult<Upload> {
+        let (metadata, layout) = (&metadata, base.map_or(Layout::Whole, Layout::Append));
         let write_marker = |salt, options| async move {
-            let marker =
-                Marker { id: UploadId(salt), key: key.clone(), visibility, is_multipart, state: State::Open };
+            let marker = Marker {
+                id: UploadId(salt),
+                key: key.clone(),
+                visibility,
+                is_multipart,
+                state: State::Open,
+                layout,
+            };
             let cipher = self.create_cipher(key, marker.get_salt().as_ref())?;
             let operation = Operation::Put { value: metadata.encrypt(&cipher)?, metadata: encode(&marker) };
             let saved = self.upload_records.write(marker.build_key(), operation, options).await?;
@@ -178,8 +219,28 @@ impl Client {
         cipher: RecordCipher,
         metadata: Metadata,
     ) -> Upload {
-        let chunk_keys = ChunkKeys::new(&marker.key, marker.id);
-        Upload { client: self.clone(), chunk_keys, cipher, marker, marker_shard, metadata }
+        let chunk_ciphers = match marker.layout {
+            Layout::Unspecified => ChunkCiphers::Record(cipher.clone()),
+            Layout::Whole | Layout::Append(_) => ChunkCiphers::derive(&cipher),
+        };
+        Upload {
+            client: self.clone(),
+            chunk_keys: marker.build_chunk_keys(),
+            cipher,
+            chunk_ciphers: chunk_ciphers.into(),
+            marker,
+            marker_shard,
+            metadata,
+            inheritance: None,
+            resume_file: None,
+            is_resumed: false,
+        }
+    }
+
+    /// Purges the chunks of the ended upload of `marker` that no retained version in `index` refers to.
+    async fn purge_unreferenced_chunks(&self, marker: &Marker, index: &ManifestIndex) -> ObjectResult<u64> {
+        self.purge_chunks_except(&marker.key, marker.get_chunk_upload_id(), marker.get_only_part_id(), index)
+            .await
     }
 
     /// Returns false if the marker no longer has `version`.
@@ -215,6 +276,7 @@ impl Upload {
         if !self.client.replace_marker(&self.marker, OPEN_VERSION, State::Aborted).await? {
             Box::pin(self.abort_after_open_state()).await?;
         }
+        self.resume_file.as_ref().inspect(|file| file.remove());
         match self.purge_aborted_chunks().await {
             Ok(()) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(()),
             Err(error) => Err(error),
@@ -255,7 +317,7 @@ impl Upload {
                 return Err(not_open);
             }
             if let Some(history) = self.client.end_closed_upload(&self.marker, &page).await? {
-                return find_manifest(&history, self.id()).map_or(Ok(()), |_| Err(not_open));
+                return self.marker.find_saved_manifest(&history).map_or(Ok(()), |_| Err(not_open));
             }
         }
     }
@@ -274,7 +336,9 @@ impl Upload {
     async fn purge_aborted_chunks(&self) -> ObjectResult<()> {
         let history = self.client.read_saved_history(self.key()).await?;
         if !self.client.is_upload_uncertain(&self.marker, &history).await? {
-            self.client.purge_unreferenced_chunks(self.key(), self.id(), &history).await?;
+            self.client
+                .purge_unreferenced_chunks(&self.marker, &ManifestIndex::from_history(&history))
+                .await?;
         }
         Ok(())
     }
@@ -321,8 +385,52 @@ impl Marker {
         build_marker_key(self.key.namespace(), self.id)
     }
 
+    fn get_base(&self) -> Option<Base> {
+        if let Layout::Append(base) = self.layout { Some(base) } else { None }
+    }
+
+    /// Returns the id in the keys of this upload's chunks and in its version's envelope.
+    fn get_chunk_upload_id(&self) -> UploadId {
+        self.get_base().map_or(self.id, |base| base.upload_id)
+    }
+
+    /// An append owns one part among the chunks of the upload that it extends.
+    fn get_only_part_id(&self) -> Option<u64> {
+        self.get_base().map(|_| derive_part_id(self.id))
+    }
+
+    fn build_chunk_keys(&self) -> ChunkKeys {
+        ChunkKeys::new(&self.key, self.get_chunk_upload_id())
+    }
+
+    /// Returns the version that this upload has saved.
+    fn find_manifest<'a>(&self, index: &'a ManifestIndex) -> Option<&'a RecordHeader> {
+        let is_own =
+            |header: &&RecordHeader| self.get_base().is_none_or(|base| base.is_extended_by(header, self.id));
+        index.list_manifests(self.get_chunk_upload_id()).find(is_own)
+    }
+
+    fn find_saved_manifest(&self, history: &ProvedPage) -> Option<RecordHeader> {
+        self.find_manifest(&ManifestIndex::from_history(history)).cloned()
+    }
+
     fn get_salt(&self) -> Option<Salt> {
         (self.visibility == Visibility::Private).then_some(self.id.0)
+    }
+}
+
+impl Layout {
+    fn serialize_trailer(&self, writer: &mut impl Write) -> io::Result<()> {
+        if *self == Self::Unspecified { Ok(()) } else { self.serialize(writer) }
+    }
+
+    fn deserialize_trailer(reader: &mut impl Read) -> io::Result<Self> {
+        let mut trailer = Vec::new();
+        if reader.read_to_end(&mut trailer)? == 0 {
+            Ok(Self::Unspecified)
+        } else {
+            Self::try_from_slice(&trailer)
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use jesper_types::Key;
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::chunk_cipher::ChunkCiphers;
 use super::chunk_windows::MAX_TRANSFER_CHUNKS;
 use super::cipher::Purpose;
 use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
@@ -57,8 +58,12 @@ impl Object {
                 async move { Ok(object.read_all().await?.slice(range.start as usize..range.end as usize)) };
             return stream::once(read).boxed();
         }
-        let convert = |object: &Self, chunk, size, bytes| {
-            Ok(object.info.decrypt(Purpose::Chunk, chunk, size)?.slice(bytes))
+        let ciphers = match ChunkCiphers::from_manifest(&self.info, &self.stored) {
+            Ok(ciphers) => Arc::new(ciphers),
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        let convert = move |object: &Self, chunk, reference: &ChunkReference, bytes| {
+            Ok(ciphers.decrypt_chunk(&object.info, reference, chunk)?.slice(bytes))
         };
         object.stream_chunks(range, false, convert)
     }
@@ -81,20 +86,24 @@ impl Object {
     }
 
     /// Fetches the chunks of `range` concurrently. `convert` receives each stored data chunk with its
-    /// plaintext size and the plaintext bytes that lie in `range`.
+    /// reference and the plaintext bytes that lie in `range`.
     fn stream_chunks(
         self: Arc<Self>,
         range: Range<u64>,
         yields_index_chunks: bool,
-        convert: fn(&Self, Bytes, u64, Range<usize>) -> ObjectResult<Bytes>,
+        convert: impl Fn(&Self, Bytes, &ChunkReference, Range<usize>) -> ObjectResult<Bytes>
+        + Clone
+        + Send
+        + 'static,
     ) -> BoxStream<'static, ObjectResult<Bytes>> {
         let cursor = match self.open_manifest(range) {
             Ok(cursor) => cursor,
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
         let window = self.client.create_transfer_window();
-        let tasks =
-            stream::try_unfold((self, cursor, window), move |(object, mut cursor, window)| async move {
+        let tasks = stream::try_unfold(
+            (self, cursor, window, convert),
+            move |(object, mut cursor, window, convert)| async move {
                 let permit = window.acquire_permit().await;
                 let task = loop {
                     match cursor.take_step() {
@@ -106,17 +115,19 @@ impl Object {
                             }
                         }
                         Some(ManifestStep::Data(reference, bytes)) => {
-                            let object = object.clone();
+                            let (object, convert) = (object.clone(), convert.clone());
                             break tokio::spawn(async move {
-                                convert(&object, object.fetch_chunk(&reference).await?, reference.size, bytes)
+                                let chunk = object.fetch_chunk(&reference).await?;
+                                convert(&object, chunk, &reference, bytes)
                             });
                         }
                     }
                 };
                 let task = AbortOnDropHandle::new(task);
                 let chunk = async move { ObjectResult::Ok((task.await.map_err(io::Error::from)??, permit)) };
-                Ok(Some((chunk, (object, cursor, window))))
-            });
+                Ok(Some((chunk, (object, cursor, window, convert))))
+            },
+        );
         tasks.try_buffered(MAX_TRANSFER_CHUNKS).map_ok(|(chunk, _permit)| chunk).boxed()
     }
 

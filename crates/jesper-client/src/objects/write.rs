@@ -1,7 +1,6 @@
 //! Puts. A small value is one record write; a large one goes through an [`Upload`].
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use jesper_types::wire::Condition;
 use jesper_types::{
     CHUNKS_NAMESPACE, Key, NAMESPACES_NAMESPACE, Operation, SNAPSHOTS_NAMESPACE, Salt, UPLOADS_NAMESPACE,
@@ -12,7 +11,7 @@ use super::cipher::{Purpose, RecordCipher};
 use super::envelope::{Envelope, derive_record_key};
 use super::namespace::{create_reserved_error, is_reserved};
 use super::part::read_chunk;
-use super::{Client, Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload, Visibility};
+use super::{Client, Metadata, ObjectError, ObjectResult, Part, Upload, Visibility};
 use crate::{Error, SavedWrite, Verified, WriteOptions};
 
 /// A write that is durable on a quorum, with its certificate.
@@ -36,7 +35,7 @@ pub struct StagedValue(Staged);
 
 enum Staged {
     Inline { client: Client, key: Key, value: Bytes, visibility: Visibility },
-    Chunked { upload: Box<Upload>, part: Part },
+    Chunked { upload: Box<Upload>, parts: Vec<Part> },
 }
 
 impl Client {
@@ -59,7 +58,7 @@ impl Client {
         self.put_inline(key, value, visibility, options).await
     }
 
-    /// Saves everything that `reader` yields, with at most [`super::MAX_CHUNKS_IN_FLIGHT`] chunks in memory.
+    /// Saves everything that `reader` yields, with a bounded number of chunks in memory.
     pub async fn put_stream(
         &self,
         key: &Key,
@@ -86,11 +85,10 @@ impl Client {
                 visibility,
             }));
         }
-        let upload = self.open_upload(key, visibility, options.metadata.clone(), false).await?;
-        let result =
-            upload.stage_chunks(self.generate_random(), value, reader).and_then(StagedPart::into_part).await;
-        let part = upload.abort_on_error(result).await?;
-        Ok(StagedValue(Staged::Chunked { upload: Box::new(upload), part }))
+        let (upload, reusable) =
+            self.open_or_resume_upload(key, visibility, options.metadata.clone()).await?;
+        let part = upload.write_chunks(self.generate_random(), value, reader, reusable).await?;
+        Ok(StagedValue::from_parts(upload, vec![part]))
     }
 
     pub(crate) async fn write_record(
@@ -172,11 +170,15 @@ impl Client {
 }
 
 impl StagedValue {
-    /// Returns the number of bytes that were read.
+    pub(super) fn from_parts(upload: Upload, parts: Vec<Part>) -> Self {
+        Self(Staged::Chunked { upload: Box::new(upload), parts })
+    }
+
+    /// Returns the length of the value.
     pub fn size(&self) -> u64 {
         match &self.0 {
             Staged::Inline { value, .. } => value.len() as u64,
-            Staged::Chunked { part, .. } => part.size(),
+            Staged::Chunked { parts, .. } => parts.iter().map(Part::size).sum(),
         }
     }
 
@@ -186,7 +188,7 @@ impl StagedValue {
             Staged::Inline { client, key, value, visibility } => {
                 client.put_inline(&key, value, visibility, options).await
             }
-            Staged::Chunked { upload, part } => {
+            Staged::Chunked { upload, parts } => {
                 if let Err(error) =
                     upload.client.check_liveness_condition(upload.key(), options.condition).await
                 {
@@ -194,7 +196,7 @@ impl StagedValue {
                     let _ = upload.abort().await;
                     return Err(error);
                 }
-                upload.abort_on_error(upload.complete(&[part], options).await).await
+                upload.abort_on_error(upload.complete(&parts, options).await).await
             }
         }
     }

@@ -8,7 +8,7 @@ use jesper_types::{Membership, RecordHeader, hash_value};
 use super::export::Entry;
 use super::format::{MAX_FRAME_BYTES, SnapshotIndex, create_violation, decode_frame, is_valid_name, require};
 use super::{EXPORT_FORMAT, ExportSummary, SnapshotInfo};
-use crate::objects::{ManifestCursor, ManifestStep, Purpose};
+use crate::objects::{ChunkCiphers, ManifestCursor, ManifestStep, Purpose};
 use crate::{Error, ObjectInfo, ObjectResult, ProofClaim, ProofFile, ProofVerifier, ProvedPage};
 
 /// Reads an export. Its contents are complete only if [`Self::read_object`] returns `None`.
@@ -106,19 +106,21 @@ impl<R: Read> ExportReader<R> {
     /// Verifies the value of the last object and, if it is readable, writes it to `output`.
     pub fn copy_value(&mut self, output: &mut impl Write) -> ObjectResult<()> {
         let Some((info, value)) = self.unread.take() else { return Ok(()) };
-        let mut write_plaintext = |purpose, stored: Bytes, size| -> ObjectResult<()> {
+        let require_size = |stored: &Bytes, size| {
             require(
                 info.matches_stored_size(size, stored.len() as u64),
                 "a value does not have its declared size",
-            )?;
-            if info.cipher.is_some() {
-                output.write_all(&info.decrypt(purpose, stored, size)?)?;
-            }
-            Ok(())
+            )
         };
         if info.upload_id.is_none() {
-            return write_plaintext(Purpose::Value, value, info.size);
+            require_size(&value, info.size)?;
+            if info.cipher.is_some() {
+                output.write_all(&info.decrypt(Purpose::Value, value, info.size)?)?;
+            }
+            return Ok(());
         }
+        let ciphers =
+            info.cipher.is_some().then(|| ChunkCiphers::from_manifest(&info, &value)).transpose()?;
         let mut cursor = ManifestCursor::new(0..info.size);
         cursor.push_list(&value, info.size).map_err(|reason| info.create_malformed_error(reason))?;
         while let Some(ManifestStep::Index(reference) | ManifestStep::Data(reference, _)) = cursor.take_step()
@@ -130,7 +132,10 @@ impl<R: Read> ExportReader<R> {
                     .push_list(&chunk, reference.size)
                     .map_err(|reason| info.create_malformed_error(reason))?;
             } else {
-                write_plaintext(Purpose::Chunk, chunk, reference.size)?;
+                require_size(&chunk, reference.size)?;
+                if let Some(ciphers) = &ciphers {
+                    output.write_all(&ciphers.decrypt_chunk(&info, &reference, chunk)?)?;
+                }
             }
         }
         Ok(())

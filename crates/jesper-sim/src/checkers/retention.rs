@@ -45,6 +45,9 @@ struct SavedSnapshot {
     deleted_at: Option<Timestamp>,
 }
 
+/// Where the envelope of a chunked value has its upload's id.
+const UPLOAD_ID_BYTES: std::ops::Range<usize> = 12..28;
+
 impl RetentionModel {
     pub fn new(retention: u64, upload_idle_timeout: u64) -> Self {
         Self { retention, upload_idle_timeout, ..Self::default() }
@@ -148,7 +151,8 @@ impl Workload {
             let range = Key::get_namespace_range(namespace);
             client.list_headers(owner, range, u64::MAX, include_deleted).try_collect::<Vec<_>>()
         };
-        let mut expected_chunk_bytes = 0;
+        // The versions of one upload share their chunks, and the largest has all of them.
+        let mut upload_sizes = BTreeMap::<_, u64>::new();
         for latest in list_headers(NAMESPACE, true).await? {
             let history = client.get_history(owner, &latest.key).await?;
             for info in history
@@ -160,9 +164,10 @@ impl Workload {
                 if id.1 != latest.version && !pinned.contains(&id) {
                     return Ok(Some(format!("{id:?} has not expired")));
                 }
-                // The record of a chunked value holds only its manifest.
-                if info.size != u64::from(info.header.value_size) {
-                    expected_chunk_bytes += info.size;
+                if info.is_chunked() {
+                    let size =
+                        upload_sizes.entry(info.header.metadata[UPLOAD_ID_BYTES].to_vec()).or_default();
+                    *size = info.size.max(*size);
                 }
             }
         }
@@ -172,7 +177,8 @@ impl Workload {
             let (_, name) = str::from_utf8(chunk.key.name()).ok()?.split_once(NAMESPACE)?;
             Some((name, chunk.retained_bytes))
         }));
-        let chunk_bytes: u64 = sizes.values().sum();
+        let (chunk_bytes, expected_chunk_bytes): (u64, u64) =
+            (sizes.values().sum(), upload_sizes.values().sum());
         Ok((chunk_bytes != expected_chunk_bytes)
             .then(|| format!("chunks hold {chunk_bytes} bytes, but {expected_chunk_bytes} are expected")))
     }

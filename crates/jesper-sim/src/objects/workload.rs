@@ -51,12 +51,13 @@ impl Workload {
 
     pub async fn run_random_operation(self) -> ObjectResult<()> {
         let key = create_object_key(self.generate_below(KEY_COUNT));
-        match self.generate_below(12) {
+        match self.generate_below(18) {
             0..=2 => self.put_value(key, false).await,
             3..=5 => self.put_value(key, true).await,
             6 | 7 => self.delete_value(key).await,
             8 | 9 => self.upload_parts(key).await,
             10 => self.create_snapshot().await,
+            12.. => self.append_value(key).await,
             _ => self.delete_snapshot().await,
         }
     }
@@ -64,6 +65,26 @@ impl Workload {
     pub async fn put_value(self, key: Key, is_chunked: bool) -> ObjectResult<()> {
         let value = self.generate_value().repeat(1 + usize::from(is_chunked));
         self.record_write(&key, Some(value.clone()), self.client.put(&key, value)).await
+    }
+
+    pub async fn append_or_replace_value(self) -> ObjectResult<()> {
+        let key = create_object_key(0);
+        if self.generate_below(16) == 0 {
+            self.put_value(key, true).await
+        } else {
+            self.append_value(key).await
+        }
+    }
+
+    /// Appends up to two values to the current one, with a pause between its chunks and its manifest.
+    pub async fn append_value(self, key: Key) -> ObjectResult<()> {
+        let object = self.client.get(self.client.lab(), &key).await?;
+        let suffix = self.generate_value().repeat(self.generate_below(3) as usize);
+        let value = [&object.read_all().await?, &suffix[..]].concat();
+        let Some(staged) = object.stage_append(&*suffix).await? else { return Ok(()) };
+        let max_pause = MILLISECOND << self.generate_below(14);
+        self.sleep_for(self.generate_below(max_pause)).await;
+        self.record_write(&key, Some(value), staged.commit(PutOptions::default())).await
     }
 
     pub async fn delete_value(self, key: Key) -> ObjectResult<()> {

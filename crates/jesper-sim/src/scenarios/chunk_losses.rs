@@ -7,7 +7,8 @@ use std::{
 };
 
 use jesper_client::{
-    Client, Environment, ObjectError, ObjectResult, PutOptions, UncertainUploads, UploadId, UploadReport,
+    Client, Environment, Error, ObjectError, ObjectResult, PutOptions, UncertainUploads, UploadId,
+    UploadReport,
 };
 use jesper_protocol::PeerMessage;
 use jesper_types::{
@@ -36,6 +37,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     complete_upload_with_minimal_quorum,
     remove_upload_after_marker_loss after set_many_labs,
     abandon_upload_after_marker_loss after set_many_labs,
+    commit_append_after_key_loss after set_many_labs,
 ];
 
 const OLD_VALUE: &[u8] = b"the old value, which has a chunk";
@@ -180,37 +182,58 @@ pub fn abandon_upload_after_marker_loss(simulation: &mut Simulation, roles: Role
     Ok(())
 }
 
+/// A purge removes a value and the chunk of a staged append. An accepted loss then undoes it in the key's shard alone.
+pub fn commit_append_after_key_loss(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let key = separate_key_from_markers(simulation)?;
+    let (shard, mut replicas) = simulation.locate_replicas(key.as_bytes())?;
+    let marker_replicas = simulation.locate_replicas(b"_u")?.1;
+    replicas.sort_by_key(|index| !marker_replicas.contains(index));
+    let (phase, appended_key) = (Arc::new(Mutex::new(Phase::Uploading)), key.clone());
+    let shared_phase = phase.clone();
+    let task = simulation.spawn_task(async move |client| {
+        client.put(&appended_key, OLD_VALUE).await?;
+        let staged = client.get(client.lab(), &appended_key).await?.stage_append(NEW_VALUE).await?;
+        pause_upload(&client, &shared_phase).await;
+        // The uploader learns of the loss before it closes its marker.
+        client.new_session().get_history(client.lab(), &appended_key).await?;
+        client.accept_data_loss();
+        staged.expect("the value has chunks").commit(PutOptions::default()).await.map(drop)
+    })?;
+    simulation.wait_for_pause(&phase)?;
+    simulation.run_for(SECOND)?;
+    simulation.hide_shard(shard, [replicas[0], replicas[1]]);
+    simulation.retry_task(|client| {
+        let key = key.clone();
+        async move { client.purge(&key).await }
+    })?;
+    destroy_holders(simulation, roles, &replicas[2..])?;
+    simulation.retry_task(async |client| {
+        let records = client.records();
+        for loss in records.list_possible_losses(&records.list_shards(client.lab(), &KeyRange::full()).await?)
+        {
+            records.accept_loss(loss.get_id()).await?;
+        }
+        Ok(())
+    })?;
+    let result = simulation.complete_paused_upload(PausedUpload { id: Arc::default(), phase, task })?;
+    let is_conflict = matches!(result, Err(ObjectError::Record(Error::Conflict { .. })));
+    ensure!(is_conflict, Durability, "expected a conflict; got {result:?}");
+    Ok(())
+}
+
+async fn pause_upload(client: &Client, phase: &Mutex<Phase>) {
+    *phase.lock() = Phase::Paused;
+    while *phase.lock() != Phase::Completing {
+        client.records().environment().sleep_until(get_time(client) + 100 * MILLISECOND).await;
+    }
+}
+
 /// An accepted loss undoes the closing of an upload's marker, while its manifest is delayed. The shard of the
 /// returned key has no loss.
 fn reopen_marker(simulation: &mut Simulation, roles: Roles) -> CheckResult<(Key, PausedUpload)> {
-    simulation.start_retention(3600 * SECOND)?;
-    let keys = Vec::from_iter((0..8).map(create_object_key));
-    for start in [b"a".to_vec()].into_iter().chain(keys.iter().map(|key| key.as_bytes().to_vec())) {
-        simulation.retry_task(|client| {
-            let start = start.clone();
-            async move {
-                let shard = client.records().locate(client.lab(), &start).await?.shard;
-                if shard.descriptor.range.start != start {
-                    client.records().split_shard(&shard, Some(&start)).await?;
-                }
-                Ok(())
-            }
-        })?;
-    }
-    // The successors move to the replicas of their groups.
-    simulation.run_for(60 * SECOND)?;
+    let key = separate_key_from_markers(simulation)?;
     let (marker_shard, mut replicas) = simulation.locate_replicas(b"_u")?;
-    let mut candidates = Vec::new();
-    for key in keys {
-        let key_replicas = simulation.locate_replicas(key.as_bytes())?.1;
-        candidates.push((
-            replicas.iter().filter(|index| key_replicas.contains(index)).count(),
-            key,
-            key_replicas,
-        ));
-    }
-    let (shared_count, key, key_replicas) = candidates.into_iter().min().expect("there are keys");
-    ensure!(shared_count <= 3, Convergence, "each key shares {shared_count} replicas with the markers");
+    let key_replicas = simulation.locate_replicas(key.as_bytes())?.1;
     replicas.sort_by_key(|index| !key_replicas.contains(index));
 
     let upload = simulation.start_paused_upload(key.clone())?;
@@ -228,6 +251,35 @@ fn reopen_marker(simulation: &mut Simulation, roles: Roles) -> CheckResult<(Key,
         client.list_uploads(None).await
     })?;
     Ok((key, upload))
+}
+
+/// Returns a key whose shard shares at most three replicas with that of the markers and chunks.
+fn separate_key_from_markers(simulation: &mut Simulation) -> CheckResult<Key> {
+    simulation.start_retention(3600 * SECOND)?;
+    let keys = Vec::from_iter((0..8).map(create_object_key));
+    for start in [b"a".to_vec()].into_iter().chain(keys.iter().map(|key| key.as_bytes().to_vec())) {
+        simulation.retry_task(|client| {
+            let start = start.clone();
+            async move {
+                let shard = client.records().locate(client.lab(), &start).await?.shard;
+                if shard.descriptor.range.start != start {
+                    client.records().split_shard(&shard, Some(&start)).await?;
+                }
+                Ok(())
+            }
+        })?;
+    }
+    // The successors move to the replicas of their groups.
+    simulation.run_for(60 * SECOND)?;
+    let (_, replicas) = simulation.locate_replicas(b"_u")?;
+    let mut candidates = Vec::new();
+    for key in keys {
+        let key_replicas = simulation.locate_replicas(key.as_bytes())?.1;
+        candidates.push((replicas.iter().filter(|index| key_replicas.contains(index)).count(), key));
+    }
+    let (shared_count, key) = candidates.into_iter().min().expect("there are keys");
+    ensure!(shared_count <= 3, Convergence, "each key shares {shared_count} replicas with the markers");
+    Ok(key)
 }
 
 fn remove_timeout(client: Client) -> Client {
@@ -313,16 +365,16 @@ impl Simulation {
             let upload = client.create_upload(&key, PutOptions::default()).await?;
             shared_id.get_or_init(|| upload.id());
             let part = upload.write_part(NEW_VALUE).await?;
-            *shared_phase.lock() = Phase::Paused;
-            while *shared_phase.lock() != Phase::Completing {
-                client.records().environment().sleep_until(get_time(&client) + 100 * MILLISECOND).await;
-            }
+            pause_upload(&client, &shared_phase).await;
             upload.complete(&[part], PutOptions::default()).await.map(drop)
         })?;
+        self.wait_for_pause(&phase).map(|()| PausedUpload { id, phase, task })
+    }
+
+    fn wait_for_pause(&mut self, phase: &Mutex<Phase>) -> CheckResult {
         self.wait_until(MILLISECOND, 60 * SECOND, |_| {
             Ok((*phase.lock() != Phase::Paused).then_some("the chunk is not saved"))
-        })?;
-        Ok(PausedUpload { id, phase, task })
+        })
     }
 
     fn complete_paused_upload(&mut self, upload: PausedUpload) -> CheckResult<ObjectResult<()>> {

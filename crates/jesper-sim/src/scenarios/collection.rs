@@ -28,6 +28,7 @@ use crate::{
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     collect_under_random_faults after select_random_faults,
+    append_during_removals,
     advance_all_clocks_by_a_year,
     backdate_delete,
     replace_all_nodes_within_retention_period,
@@ -93,6 +94,33 @@ pub fn collect_under_random_faults(simulation: &mut Simulation, _: Roles) -> Che
     // An upload that was closed with a request id from the future is collected only after that time.
     simulation.set_clock_offsets(|_| YEAR);
     simulation.run_for(40 * SECOND)?;
+    simulation.check_retained_values(&model)?;
+    simulation.run_for(MARKER_EXPIRY_DELAY)?;
+    simulation.require_collection(&model, 60 * SECOND)
+}
+
+/// Three clients append to one value, and sometimes replace it, while two collectors remove each replaced version at once.
+pub fn append_during_removals(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let model = simulation.start_retention(0)?;
+    simulation.replace_object(&model)?;
+    simulation.separate_objects_from_chunks()?;
+    let mut tasks = Vec::new();
+    for index in 0..6 {
+        let model = model.clone();
+        tasks.push(simulation.spawn_task(async move |client| {
+            let workload = Workload { client, model };
+            match index {
+                0..3 => workload.repeat_operation(Workload::append_or_replace_value).await,
+                3..5 => workload.repeat_operation(Workload::collect_garbage).await,
+                _ => workload.repeat_operation(Workload::read_values).await,
+            }
+        })?);
+    }
+    simulation.run_for(40 * SECOND)?;
+    model.lock().is_stopped = true;
+    tasks.into_iter().try_for_each(|task| simulation.join_task(task))?;
+    // The last abandoned appends become idle, and are then aborted.
+    simulation.run_for(10 * SECOND)?;
     simulation.check_retained_values(&model)?;
     simulation.run_for(MARKER_EXPIRY_DELAY)?;
     simulation.require_collection(&model, 60 * SECOND)

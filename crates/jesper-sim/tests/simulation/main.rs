@@ -191,6 +191,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::RequireUpdateReports => (Some("spread_rotation_by_reports"), Property::Convergence),
         Rule::AgeQuorum => (Some("report_false_ages"), Property::Retention),
         Rule::AdoptAges => (Some("replace_all_nodes_within_retention_period"), Property::Convergence),
+        Rule::SpareAppends => (Some("append_during_removals"), Property::Retention),
         Rule::CancelManifest => (Some("deliver_manifest_after_collection"), Property::Retention),
         Rule::TrimOnlyRemovedVersions => (Some("trim_retained_versions"), Property::Retention),
         Rule::VerifyTrimPoint => (Some("trim_with_false_point"), Property::Authenticity),

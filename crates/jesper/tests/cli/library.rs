@@ -251,8 +251,8 @@ async fn an_overwritten_chunk_stays_readable() {
 async fn close_marker(client: &Client, upload: &Upload, request_id: RequestId) {
     let key = Key::new(UPLOADS_NAMESPACE, format!("to/notes/{}", upload.id())).unwrap();
     let mut metadata = client.get_info(client.lab(), &key).await.unwrap().header.metadata;
-    *metadata.last_mut().unwrap() = 1;
-    metadata.extend(encode(&request_id));
+    let state_index = metadata.len() - 2;
+    metadata.splice(state_index..=state_index, encode(&(1u8, request_id)));
     let operation = Operation::Put { value: Default::default(), metadata };
     client.records().write(key, operation, WriteOptions::default()).await.unwrap();
 }

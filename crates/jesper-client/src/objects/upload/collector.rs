@@ -9,8 +9,9 @@ use futures::{TryStreamExt, future};
 use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RecordHeader, UPLOADS_NAMESPACE, list_possible_losses};
 
-use super::completion::{find_manifest, has_request};
-use super::{ChunkKeys, Marker, OPEN_VERSION, State};
+use super::completion::has_request;
+use super::{ManifestIndex, Marker, OPEN_VERSION, State};
+use crate::objects::manifest::ChunkName;
 use crate::{AgeVerifier, Client, Environment, ObjectResult, ProvedPage};
 
 /// How long a manifest or a chunk can be in flight.
@@ -100,13 +101,13 @@ impl Client {
         // Its marker stays too, because that of a snapshot suspends retention.
         if keeps_uncertain
             && self.has_loss_before_end(&page)
-            && self.read_manifest_index(&marker.key).await?.find_manifest(marker.id).is_none()
+            && marker.find_manifest(&self.read_manifest_index(&marker.key).await?).is_none()
         {
             return Ok(None);
         }
         let is_open = header.version == OPEN_VERSION;
         if is_open
-            && !(self.are_chunks_idle(&ChunkKeys::new(&marker.key, marker.id), &ages.idle).await?
+            && !(self.are_chunks_idle(&marker, &ages.idle).await?
                 && self.replace_marker(&marker, OPEN_VERSION, State::Aborted).await?)
         {
             return Ok(Some(0));
@@ -129,7 +130,8 @@ impl Client {
         if keeps_uncertain && self.is_upload_uncertain(&marker, &history).await? {
             return Ok(None);
         }
-        let byte_count = self.purge_unreferenced_chunks(&marker.key, marker.id, &history).await?;
+        let byte_count =
+            self.purge_unreferenced_chunks(&marker, &ManifestIndex::from_history(&history)).await?;
         // A newly aborted marker stays for another period, which covers chunks that were still in flight.
         let is_marker_expired =
             if has_ended { is_idle && ages.aborted_marker.has_min_age(header).await? } else { !is_open };
@@ -147,7 +149,7 @@ impl Client {
         history: &ProvedPage,
     ) -> ObjectResult<bool> {
         let key = marker.build_key();
-        if self.records.find_known_loss(&key).is_none() || find_manifest(history, marker.id).is_some() {
+        if self.records.find_known_loss(&key).is_none() || marker.find_saved_manifest(history).is_some() {
             return Ok(false);
         }
         Ok(self.has_loss_before_end(&Box::pin(self.read_saved_history(&key)).await?))
@@ -166,14 +168,13 @@ impl Client {
         })
     }
 
-    async fn are_chunks_idle(
-        &self,
-        chunk_keys: &ChunkKeys,
-        idle_age: &AgeVerifier<'_>,
-    ) -> ObjectResult<bool> {
+    async fn are_chunks_idle(&self, marker: &Marker, idle_age: &AgeVerifier<'_>) -> ObjectResult<bool> {
+        let (chunk_keys, part_id) = (marker.build_chunk_keys(), marker.get_only_part_id());
+        let is_foreign =
+            |name: Option<ChunkName>| part_id.is_some_and(|id| name.is_none_or(|name| name.part_id != id));
         // The first listing can be older than the attestations, if this process was paused in between.
         for _ in 0..2 {
-            let mut chunks = self.list_chunks(chunk_keys);
+            let mut chunks = self.list_chunks_except(&chunk_keys, is_foreign);
             while let Some(chunk) = chunks.try_next().await? {
                 if !idle_age.has_min_age(&chunk).await? {
                     return Ok(false);

@@ -10,12 +10,16 @@
 //!
 //! No trim frees a link with an id that a marker names. Once the marker is purged, writers refuse that id's retries.
 
+use std::collections::HashSet;
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
 use jesper_types::{Hash, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Shard};
 
+use super::append::tag_request_id;
 use super::{Marker, OPEN_VERSION, State, Upload};
 use crate::objects::Envelope;
 use crate::objects::manifest::encode_manifest;
@@ -65,14 +69,26 @@ impl Upload {
         }
         let envelope = Envelope {
             size: parts.iter().map(Part::size).sum(),
-            upload_id: Some(self.id()),
+            upload_id: Some(self.marker.get_chunk_upload_id()),
             encryption: self.marker.get_salt().zip(self.cipher.compute_key_commitment()),
             metadata: options.metadata.encrypt(&self.cipher)?,
         };
         let references: Vec<_> = parts.iter().flat_map(|part| part.references.clone()).collect();
         let mut chunks: Vec<_> = parts.iter().flat_map(|part| part.chunks.clone()).collect();
         let references = self.shorten_manifest(references, &mut chunks).await?;
-        let manifest = Bytes::from(encode_manifest(self.key(), &references));
+        let encrypted_keys = self.chunk_ciphers.encrypt_keys(&self.cipher);
+        let manifest = Bytes::from(encode_manifest(self.key(), &references, encrypted_keys.as_deref()));
+        let condition = match &self.inheritance {
+            None => options.condition,
+            Some(base) if options.condition.is_met(Some(&base.header)) => {
+                Condition::Version(base.header.version)
+            }
+            Some(base) => {
+                // If this fails too, the upload expires.
+                let _ = self.abort().await;
+                return Err(Error::Conflict { version: base.header.version }.into());
+            }
+        };
 
         let closed = match Box::pin(self.close()).await? {
             CloseOutcome::Pending(closed) => closed,
@@ -94,8 +110,7 @@ impl Upload {
             return Err(error);
         }
         let operation = Operation::Put { value: manifest.clone(), metadata: envelope.encode() };
-        let result = match Box::pin(self.write_manifest(closed, operation, options.condition, &chunks)).await
-        {
+        let result = match Box::pin(self.write_manifest(closed, operation, condition, &chunks)).await {
             Ok(ManifestOutcome::Saved(saved)) => Ok(*saved),
             Ok(ManifestOutcome::Found(header)) => {
                 return Box::pin(self.confirm_completion(*header, manifest, &chunks, &options.metadata))
@@ -110,14 +125,9 @@ impl Upload {
             Ok(_) => Ok(Box::pin(self.finish_completion(&chunks)).await?),
             Err(Error::InvalidArgument(_)) => {
                 let history = self.client.read_saved_history(self.key()).await?;
-                if let Some(header) = find_manifest(&history, self.id()) {
-                    return Box::pin(self.confirm_completion(
-                        header.clone(),
-                        manifest,
-                        &chunks,
-                        &options.metadata,
-                    ))
-                    .await;
+                if let Some(header) = self.marker.find_saved_manifest(&history) {
+                    return Box::pin(self.confirm_completion(header, manifest, &chunks, &options.metadata))
+                        .await;
                 }
                 if has_request(&history, closed.request_id) {
                     // Another process has cancelled this attempt, to abort the upload or to complete it.
@@ -147,6 +157,11 @@ impl Upload {
     ) -> ObjectResult<ManifestOutcome> {
         let ClosedMarker { mut version, request_id, is_retry, mut known_loss } = closed;
         let (client, records) = (&self.client, &self.client.records);
+        known_loss = self
+            .inheritance
+            .as_ref()
+            .filter(|_| is_enforced(Rule::SpareAppends))
+            .map_or(known_loss, |base| base.known_loss);
         let options = WriteOptions { condition, request_id: Some(request_id), is_retry };
         let mut write = records.prepare_write(self.key().clone(), operation, options)?;
         loop {
@@ -159,11 +174,18 @@ impl Upload {
                 ObjectError::Record(error) => write.classify_error(error).into(),
                 error => error,
             };
+            // The loss can have undone a later version, after which any removal was free to purge the append's chunks.
+            if self.inheritance.is_some() {
+                let index = client.read_manifest_index(self.key()).await.map_err(classify_error)?;
+                let version = index.last_link.as_ref().map_or(0, |latest| latest.version);
+                let header = self.marker.find_manifest(&index).cloned().map(Box::new);
+                return header.map(ManifestOutcome::Found).ok_or_else(|| Error::Conflict { version }.into());
+            }
             self.require_saved_chunks(chunks).await.map_err(classify_error)?;
             let replace_marker = client.replace_marker(&self.marker, version, State::Closed(request_id));
             if !replace_marker.await.map_err(classify_error)? || self.has_marker_loss() {
                 let index = client.read_manifest_index(self.key()).await.map_err(classify_error)?;
-                let header = index.find_manifest(self.id()).cloned().map(Box::new);
+                let header = self.marker.find_manifest(&index).cloned().map(Box::new);
                 return Ok(header.map_or(ManifestOutcome::MarkerChanged, ManifestOutcome::Found));
             }
             version += 1;
@@ -175,10 +197,17 @@ impl Upload {
         let (client, mut version) = (&self.client, OPEN_VERSION);
         loop {
             let request_id = client.records.create_request_id();
+            let request_id =
+                self.marker.get_base().map_or(request_id, |_| tag_request_id(request_id, self.id()));
             let known_loss = client.records.find_known_loss(self.key());
             if client.replace_marker(&self.marker, version, State::Closed(request_id)).await? {
                 let closed = ClosedMarker { version: version + 1, request_id, is_retry: false, known_loss };
+                self.resume_file.as_ref().inspect(|file| file.has_closed_marker.store(true, Relaxed));
                 return Ok(CloseOutcome::Pending(closed));
+            }
+            // The clean-up after a refused put relies on no other process using its request id.
+            if self.resume_file.as_ref().is_some_and(|file| !file.has_closed_marker.load(Relaxed)) {
+                return Err(ObjectError::UploadNotOpen(self.id()));
             }
             let (page, marker) = client.read_marker(self.key(), self.id()).await?;
             let State::Closed(current_id) = marker.state else {
@@ -188,8 +217,8 @@ impl Upload {
             let mut unusable_ids = list_request_ids(&page);
             unusable_ids.retain(|&id| id != current_id || age > MAX_REQUEST_ID_AGE_US);
             let history = client.cancel_requests(self.key(), &unusable_ids).await?;
-            if let Some(header) = find_manifest(&history, self.id()) {
-                return Ok(CloseOutcome::Completed(Box::new(header.clone())));
+            if let Some(header) = self.marker.find_saved_manifest(&history) {
+                return Ok(CloseOutcome::Completed(Box::new(header)));
             }
             version = page.get_latest().map_or(version, |latest| latest.header.version);
             if !has_request(&history, current_id) {
@@ -223,7 +252,7 @@ impl Upload {
     /// shards, so a manifest can apply after the loss of a chunk. That version stays current, because another
     /// call can have confirmed it before the loss.
     async fn finish_completion(&self, chunks: &[SavedChunk]) -> ObjectResult<()> {
-        let clean_up = self.clean_up(self.marker.is_multipart.then_some(chunks));
+        let clean_up = self.clean_up((self.marker.is_multipart || self.is_resumed).then_some(chunks));
         match future::join(clean_up, self.require_saved_chunks(chunks)).await.1 {
             Err(ObjectError::Record(Error::Unavailable(answers))) => {
                 Err(Error::OutcomeUnknown(answers).into())
@@ -236,6 +265,7 @@ impl Upload {
     /// purge the chunks, it deletes the marker, which ends the upload and leaves them to the collector.
     /// The manifest must be saved, or this call must be the only one that can have sent it.
     async fn clean_up(&self, saved_chunks: Option<&[SavedChunk]>) -> ObjectResult<()> {
+        self.resume_file.as_ref().inspect(|file| file.remove());
         let result = match saved_chunks {
             Some(chunks) => Box::pin(self.purge_surplus_records(chunks)).await,
             None => Ok(0),
@@ -249,15 +279,16 @@ impl Upload {
     async fn purge_surplus_records(&self, saved_chunks: &[SavedChunk]) -> ObjectResult<u64> {
         let client = &self.client;
         if !saved_chunks.is_empty() {
-            let part_ids = saved_chunks.iter().map(|chunk| chunk.reference.name.part_id).collect();
-            let surplus: Vec<_> =
-                client.list_chunks_except(&self.chunk_keys, &part_ids).try_collect().await?;
+            let names = HashSet::<_>::from_iter(saved_chunks.iter().map(|chunk| chunk.reference.name));
+            let surplus = client
+                .list_chunks_except(&self.chunk_keys, |name| name.is_some_and(|name| names.contains(&name)));
+            let surplus: Vec<_> = surplus.try_collect().await?;
             if surplus.iter().all(|header| self.chunk_keys.parse_chunk_key(&header.key).is_none()) {
                 return client.purge_records(stream::iter(surplus).map(Ok).boxed()).await;
             }
         }
         let index = client.read_manifest_index(self.key()).await?;
-        client.purge_chunks_except(self.key(), self.id(), &index.list_retained_uploads()).await
+        client.purge_unreferenced_chunks(&self.marker, &index).await
     }
 }
 
@@ -267,7 +298,7 @@ impl Client {
     /// Fails with [`ObjectError::LostChunk`] if a possible loss has removed a chunk of that version.
     pub async fn find_completed_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Option<ObjectInfo>> {
         let index = self.read_manifest_index(key).await?;
-        let Some(header) = index.find_manifest(id) else { return Ok(None) };
+        let Some(header) = index.list_manifests(id).next() else { return Ok(None) };
         Box::pin(self.require_no_lost_chunk(header, id)).await?;
         Ok(Some(self.describe_header(self.lab(), header.clone())))
     }
@@ -283,7 +314,7 @@ impl Client {
         let request_ids = if needs_cancellation { list_request_ids(page) } else { Vec::new() };
         let history = self.cancel_requests(&marker.key, &request_ids).await?;
         if let Some(latest) = page.get_latest().map(|latest| &latest.header).filter(|latest| latest.is_live)
-            && find_manifest(&history, marker.id).is_none()
+            && marker.find_saved_manifest(&history).is_none()
         {
             // Unlike a put, this write is accepted above the quota.
             match self.write_record(&latest.key, Operation::Delete, Condition::Version(latest.version)).await
@@ -320,12 +351,6 @@ impl Client {
         }
         Ok(history)
     }
-}
-
-/// Returns the first version in `history` that refers to upload `id`.
-pub(super) fn find_manifest(history: &ProvedPage, id: UploadId) -> Option<&RecordHeader> {
-    let mut headers = history.records.iter().rev().map(|link| &link.header);
-    headers.find(|header| !header.is_amendment && Envelope::from_header(header).upload_id == Some(id))
 }
 
 pub(super) fn has_request(history: &ProvedPage, request_id: RequestId) -> bool {

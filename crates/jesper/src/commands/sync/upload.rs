@@ -173,40 +173,45 @@ impl Uploader {
                 self.progress.dec_length(scanned.size);
                 return Ok(Outcome::Unchanged);
             }
-            // Versions share no chunks, so the contents are uploaded anyway.
             has_equal_contents = true;
         }
         let input_path = path.clone();
         let (status, contents) = run_blocking(scanned.size, move || open_contents(&input_path)).await?;
+        let mut byte_count = status.size;
         if !self.options.dry_run {
             // Metadata such as an ETag describes the contents, which may have changed since the comparison.
             let is_same_file = (status.inode, status.modified_ns) == (scanned.inode, scanned.modified_ns);
             let select_metadata = |checksum| {
-                let is_equal = |info: &ObjectInfo| {
-                    ObjectAttributes::from(info)
+                let is_equal = |info: &&ObjectInfo| {
+                    ObjectAttributes::from(*info)
                         .checksum
                         .map_or(has_equal_contents && is_same_file, |stored| stored == checksum)
                 };
-                let metadata = existing.filter(is_equal).map(|info| info.metadata).unwrap_or_default();
+                let metadata =
+                    existing.as_ref().filter(is_equal).map(|info| info.metadata.clone()).unwrap_or_default();
                 self.volumes.set_volume(&path, metadata)
             };
-            let checksum = self.save_contents(&key, status, contents, select_metadata).await?;
+            let (checksum, reused_bytes) =
+                self.save_contents(&key, status, contents, existing.as_ref(), select_metadata).await?;
+            byte_count = byte_count.saturating_sub(reused_bytes);
             self.comparator.record_copy(&status, checksum);
         }
         Ok(match has_equal_contents {
-            true => Outcome::AttributesUpdated { byte_count: status.size },
-            false => Outcome::Copied { byte_count: status.size },
+            true => Outcome::AttributesUpdated { byte_count },
+            false => Outcome::Copied { byte_count },
         })
     }
 
-    /// Returns the checksum of the saved bytes. `select_metadata` maps it to the metadata that the new version keeps.
+    /// Returns the checksum of the value, and how many of its bytes `existing` has supplied. `select_metadata` maps the
+    /// checksum to the metadata that the new version keeps.
     async fn save_contents(
         &self,
         key: &Key,
         status: FileStatus,
         contents: Contents,
-        select_metadata: impl FnOnce(blake3::Hash) -> Metadata,
-    ) -> Result<blake3::Hash> {
+        existing: Option<&ObjectInfo>,
+        select_metadata: impl Fn(blake3::Hash) -> Metadata,
+    ) -> Result<(blake3::Hash, u64)> {
         let build_options = |checksum| PutOptions {
             metadata: status.to_metadata(checksum, select_metadata(checksum)),
             ..PutOptions::default()
@@ -216,9 +221,18 @@ impl Uploader {
                 let checksum = blake3::hash(&bytes);
                 self.client.put_with(key, bytes, build_options(checksum)).await?;
                 self.progress.inc(status.size);
-                Ok(checksum)
+                Ok((checksum, 0))
             }
             Contents::Large(input) => {
+                if let Some(existing) = existing.filter(|info| info.is_chunked()) {
+                    let append = input.try_save_as_append(&self.client, key, build_options, |byte_count| {
+                        self.progress.inc(byte_count)
+                    });
+                    if let Some((_, checksum)) = Box::pin(append).await? {
+                        self.progress.dec_length(existing.size);
+                        return Ok((checksum, existing.size));
+                    }
+                }
                 let mut hasher = Box::new(blake3::Hasher::new());
                 let inspect = |bytes: &[u8]| {
                     hasher.update(bytes);
@@ -227,7 +241,7 @@ impl Uploader {
                 let staged =
                     Box::pin(input.stage_value(&self.client, key, &PutOptions::default(), inspect)).await?;
                 Box::pin(staged.commit(build_options(hasher.finalize()))).await?;
-                Ok(hasher.finalize())
+                Ok((hasher.finalize(), 0))
             }
         }
     }
