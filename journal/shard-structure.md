@@ -40,3 +40,19 @@ A model's review counted ten predicates in 23 files that implied a replica's sta
 
 The rules are unchanged, and now have unit tests without a pool. `Recovery` took 22 methods from `LocalShard`, `DiskSpace` 8, `Exports` 4, and the lease wait 4.
 About 45 of the rest only read the ledger and the descriptor. They could form one more type, but every file calls them.
+
+## The log, reports, forks and requests
+
+`LocalShard` still had 379 methods. Most of those in forks, forced seals and transfers only read the ledger, but their signatures allowed any change.
+
+| Part | Now | What it can no longer reach |
+|---|---|---|
+| Term openings, branches, transfer targets, tail replies, a commit's growth | Functions of `ShardLog`, a borrowed view of the ledger, the membership and the lineage | The role, the clock, the reports and the outbox |
+| Members' reports | `ReportTable`. Eight files had read its map, and only some had checked the incarnation | |
+| Evidence | `ForkSet`, with the log and the promises as inputs | The role and the queue |
+| The two lists of resume requests | `ResumeRequests`, which returns tokens | `Context` |
+| Witnesses, donors | `WitnessSearch` and `Donors`, borrowed views of one campaign | The rest of the shard. They keep `Context`, because `is_down` starts probes |
+| Lost values | `LostValueReports` decides from hashes and holders | Everything else |
+
+That leaves 316 methods. Ten of them are one-line shorthands for `ShardLog`, because most files call them. Full disks, retries and page records already had their own types.
+The traces of 40 random seeds, and of 40 with `--mass-loss`, were identical byte for byte before and after. Speed was not measured.
