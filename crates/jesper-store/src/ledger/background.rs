@@ -29,6 +29,8 @@ const BUSY_THRESHOLD_FACTOR: u64 = 4;
 pub const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
 /// Limits the average write rate of the checkpoints that only reclaim space.
 const RECLAIM_BYTES_PER_MILLISECOND: u64 = 5000;
+/// The same for expired values while space is ample. Retention produces those continuously, and promises no erasure.
+const EXPIRY_BYTES_PER_MILLISECOND: u64 = 50;
 /// Garbage is worth a checkpoint once it exceeds this fraction of the disk use.
 const RECLAIM_DISK_DIVISOR: u64 = 32;
 /// When space is short, this fraction of a segment is enough.
@@ -65,7 +67,7 @@ pub struct StoreStatistics {
 #[derive(Default)]
 pub(super) struct Background {
     pub last_checkpoint: CheckpointInfo,
-    /// Since the last checkpoint started, the release queue has freed removed values, or a record was found corrupt.
+    /// Since the last checkpoint started, the release queue has erased values, or a record was found corrupt.
     pub needs_checkpoint: bool,
     /// A copy to the quarantine does not fit, so nothing can be freed.
     pub is_copy_blocked: bool,
@@ -86,6 +88,8 @@ pub(super) struct Background {
     busy_until: Duration,
     next_task_at: Duration,
     reclaimable_since: Option<Duration>,
+    /// The first release of an expiry or a trim since the last checkpoint started.
+    expired_since: Option<Duration>,
     is_reporting_damage: bool,
     has_compaction_failed: bool,
 }
@@ -218,6 +222,10 @@ impl Ledger {
         self.log.list_quarantined_data().cloned().collect()
     }
 
+    pub(super) fn record_expired_garbage(&mut self) {
+        self.background.expired_since.get_or_insert(self.background.uptime);
+    }
+
     fn measure_log_growth(&mut self) {
         let position = self.appended_position();
         let previous = self.background.last_tick_position.replace(position).unwrap_or(position);
@@ -265,7 +273,7 @@ impl Ledger {
         }
         self.is_checkpoint_due().then(|| {
             self.background.needs_checkpoint = false;
-            self.background.reclaimable_since = None;
+            (self.background.reclaimable_since, self.background.expired_since) = (None, None);
             Task::Checkpoint(self.start_checkpoint())
         })
     }
@@ -328,7 +336,10 @@ impl Ledger {
         } else {
             config.segment_bytes / RECLAIM_SEGMENT_DIVISOR
         };
-        self.background.needs_checkpoint || garbage.has_purged_values || garbage.byte_count > tolerated_bytes
+        self.background.needs_checkpoint
+            || self.background.expired_since.is_some() && !self.exceeds_free_space_threshold()
+            || garbage.has_purged_values
+            || garbage.byte_count > tolerated_bytes
     }
 
     fn is_checkpoint_due(&self) -> bool {
@@ -336,9 +347,12 @@ impl Ledger {
         let interval_bytes = self
             .scale_threshold(config.checkpoint_interval_bytes)
             .max(last.byte_count * LOG_BYTES_PER_CHECKPOINT_BYTE);
-        let delay =
-            config.reclaim_delay + Duration::from_millis(last.byte_count / RECLAIM_BYTES_PER_MILLISECOND);
+        let has_waited = |since: Option<Duration>, bytes_per_millisecond: u64| {
+            let delay = config.reclaim_delay + Duration::from_millis(last.byte_count / bytes_per_millisecond);
+            since.is_some_and(|since| self.background.uptime >= since + delay)
+        };
         self.appended_position() - last.position >= interval_bytes
-            || self.background.reclaimable_since.is_some_and(|since| self.background.uptime >= since + delay)
+            || has_waited(self.background.reclaimable_since, RECLAIM_BYTES_PER_MILLISECOND)
+            || has_waited(self.background.expired_since, EXPIRY_BYTES_PER_MILLISECOND)
     }
 }

@@ -168,8 +168,11 @@ impl Ledger {
                 self.background.failed_release_locations.clear();
                 return Ok(false);
             };
-            self.background.needs_checkpoint |=
-                matches!(release.work, ReleaseWork::Values { .. } | ReleaseWork::Removal(_));
+            match release.work {
+                ReleaseWork::Values { is_purge: true, .. } => self.background.needs_checkpoint = true,
+                ReleaseWork::Values { .. } | ReleaseWork::Removal(_) => self.record_expired_garbage(),
+                _ => {}
+            }
             let chains = self.split_off_chains(&mut release.work);
             let (shard_id, sequence) = (release.shard_id, release.sequence);
             let progress = match self.advance_release(&shard_id, &mut release.work) {

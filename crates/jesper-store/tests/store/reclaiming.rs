@@ -55,6 +55,21 @@ fn an_expiry_frees_exactly_its_versions() {
 }
 
 #[test]
+fn steady_expiries_cause_few_checkpoints_of_a_large_index() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    node.commit(&shard_id, (0..16_000).map(|index| create_put(&index.to_string(), "v")).collect());
+    node.commit(&shard_id, (0..10).map(|index| create_put(&index.to_string(), "w")).collect());
+    node.run_for_seconds(30);
+    let first_count = node.ledger.get_statistics().checkpoint_count;
+    for index in 0..10 {
+        node.commit(&shard_id, vec![create_expiry(&index.to_string(), 1, 1, 1)]);
+        node.run_for_seconds(4);
+    }
+    let checkpoint_count = node.ledger.get_statistics().checkpoint_count - first_count;
+    assert!((1..=3).contains(&checkpoint_count), "checkpoint_count is {checkpoint_count}");
+}
+
+#[test]
 fn a_writer_keeps_only_its_index_in_few_files_and_then_goes_idle() {
     let (mut node, shard_id) = TestNode::with_shard(false);
     for index in 0..200 {
