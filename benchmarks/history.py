@@ -1,6 +1,7 @@
 """Measures long and trimmed histories in six labs. `jesper-bench` must lie beside the binary.
 
 `depth` times reads of old versions, and puts during an expiry, behind --versions versions of one key.
+`breadth` times puts while one pass expires --versions versions of many keys.
 `overwrites` prints the quota, memory and disk use during overwrites under a short retention period.
 `owner` times the peak mix of one owner with --records records, while retention expires what it overwrites.
 """
@@ -18,6 +19,7 @@ from typing import Any
 
 from pool import Command, Pool, start_pool
 
+BREADTH_KEY_COUNT = 100
 EXPIRED_COUNT = 100
 KEY_COUNT = 1000
 PROBE_RATE = 500
@@ -39,16 +41,17 @@ def replay_puts(pool: Pool, puts: Iterable[dict[str, Any]], *options: str) -> di
     return {name: figures[name] for name in ("p50_us", "p99_us", "max_us")}
 
 
+def probe_puts(pool: Pool, subject: str, seconds: int) -> None:
+    indexes = range(seconds * PROBE_RATE)
+    puts = ({"at_us": i * 10**6 // PROBE_RATE, "key": f"{subject}{i}", "size": 64, "seed": i} for i in indexes)
+    print(f"puts {subject}: {replay_puts(pool, puts)}", flush=True)
+
+
 def measure_depth(pool: Pool, arguments: argparse.Namespace) -> None:
     def put_versions(seeds: range) -> None:
         replay_puts(
             pool, ({"at_us": 0, "key": "hot", "size": 64, "seed": seed} for seed in seeds), "--concurrency=2048"
         )
-
-    def probe_puts(subject: str, seconds: int) -> None:
-        indexes = range(seconds * PROBE_RATE)
-        puts = ({"at_us": i * 10**6 // PROBE_RATE, "key": f"{subject}{i}", "size": 64, "seed": i} for i in indexes)
-        print(f"puts {subject}: {replay_puts(pool, puts)}", flush=True)
 
     put_versions(range(EXPIRED_COUNT))
     expired_at = time.monotonic()
@@ -59,8 +62,8 @@ def measure_depth(pool: Pool, arguments: argparse.Namespace) -> None:
         row = json.loads(pool.run_command("--json", "get", "lab-00:log/hot", f"--version={version}", "-o", "/dev/null"))
         print(f"get --version {version}: {1000 * (time.monotonic() - start_time):.0f} ms", flush=True)
         assert row["version"] == version
-    probe_puts("before", 3)
-    probe = threading.Thread(target=probe_puts, args=("during", 5))
+    probe_puts(pool, "before", 3)
+    probe = threading.Thread(target=probe_puts, args=(pool, "during", 5))
     probe.start()
     time.sleep(1)
     pool.run_command("namespace", "retention", "log", f"{int(time.monotonic() - expired_at) - 6}s")
@@ -70,6 +73,23 @@ def measure_depth(pool: Pool, arguments: argparse.Namespace) -> None:
     probe.join()
     row = json.loads(pool.run_command("--json", "stat", "lab-00:log/hot"))
     assert row["version"] == arguments.versions
+
+
+def measure_breadth(pool: Pool, arguments: argparse.Namespace) -> None:
+    puts = (
+        {"at_us": 0, "key": f"key{i % BREADTH_KEY_COUNT}", "size": 64, "seed": i} for i in range(arguments.versions)
+    )
+    replay_puts(pool, puts, "--concurrency=2048")
+    probe_puts(pool, "before", 5)
+    probe = threading.Thread(target=probe_puts, args=(pool, "during", 15))
+    probe.start()
+    start_time = time.monotonic()
+    pool.run_command("namespace", "retention", "log", "1s")
+    command = pool.build_command("get", f"lab-00:log/key{BREADTH_KEY_COUNT - 1}", "--version=1", "-o", "/dev/null")
+    while subprocess.run(command, capture_output=True, check=False).returncode == 0:
+        time.sleep(0.2)
+    print(f"expired after {time.monotonic() - start_time:.1f} s")
+    probe.join()
 
 
 def measure_overwrites(pool: Pool, arguments: argparse.Namespace) -> None:
@@ -123,7 +143,12 @@ def get_disk_bytes(directory: str) -> int:
 
 
 def main() -> None:
-    suites = {"depth": measure_depth, "overwrites": measure_overwrites, "owner": measure_owner}
+    suites = {
+        "depth": measure_depth,
+        "breadth": measure_breadth,
+        "overwrites": measure_overwrites,
+        "owner": measure_owner,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("suite", choices=suites)

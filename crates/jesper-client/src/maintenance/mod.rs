@@ -3,6 +3,7 @@
 //! Every step is a conditional write, so passes can be interrupted, repeated or run concurrently. Every age is
 //! attested by a quorum, and none is derived from a timestamp.
 
+mod link_window;
 mod retention;
 mod service;
 pub(crate) mod trimming;

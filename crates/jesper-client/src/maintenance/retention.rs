@@ -19,6 +19,7 @@ use jesper_types::{
 };
 
 use super::RetentionReport;
+use super::link_window::LinkWindow;
 use super::trimming::{MIN_TRIMMED_VERSIONS, can_trim};
 use crate::objects::history_window::{MIN_WINDOW_VERSIONS, grow_window};
 use crate::{AgeVerifier, Client, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot};
@@ -44,6 +45,7 @@ struct Remover<'a> {
     namespace: &'a str,
     retention: Duration,
     is_extended: AtomicBool,
+    link_window: LinkWindow,
     /// The first refusal of an expiry for the lab's quota.
     quota_error: OnceLock<Error>,
 }
@@ -79,6 +81,7 @@ impl Client {
             namespace: &namespace.name,
             retention,
             is_extended: AtomicBool::new(false),
+            link_window: LinkWindow::new(),
             quota_error: OnceLock::new(),
         };
         let has_earlier_removal = AtomicBool::new(false);
@@ -241,6 +244,8 @@ impl Remover<'_> {
             if self.is_period_extended().await? {
                 break;
             }
+            let later_count = latest.version.saturating_sub(headers[headers.len() - 1].version);
+            let _permit = self.link_window.acquire_permit(headers.len(), later_count).await;
             let Some(amendment) = self.write_expiry(&latest.key, &headers).await? else { break };
             latest = amendment;
             expired_headers.extend(headers);

@@ -13,6 +13,7 @@ use jesper_types::{
     TrimPoint,
 };
 
+use super::link_window::LinkWindow;
 use crate::objects::Envelope;
 use crate::objects::history_window::{MIN_WINDOW_VERSIONS, grow_window};
 use crate::{Client, Environment, Error, ObjectResult};
@@ -25,6 +26,7 @@ const MAX_KEYS_IN_FLIGHT: usize = 128;
 pub(crate) struct TrimPlan {
     key: Key,
     first_version: u64,
+    latest_version: u64,
     /// The possible points, in ascending order.
     points: Vec<TrimPoint>,
     /// The versions below the last point that have a manifest.
@@ -98,20 +100,24 @@ impl Client {
             }
         }
         plans.retain(TrimPlan::is_worthwhile);
-        let writes =
-            stream::iter(plans).map(|plan| self.apply_trim(plan)).buffer_unordered(MAX_KEYS_IN_FLIGHT);
+        let link_window = LinkWindow::new();
+        let writes = stream::iter(plans)
+            .map(|plan| self.apply_trim(plan, &link_window))
+            .buffer_unordered(MAX_KEYS_IN_FLIGHT);
         writes.try_fold(0, |total, version_count| future::ok(total + version_count)).await
     }
 
     async fn apply_trim(
         &self,
-        TrimPlan { key, first_version, points, chunked_versions }: TrimPlan,
+        TrimPlan { key, first_version, latest_version, points, chunked_versions }: TrimPlan,
+        link_window: &LinkWindow,
     ) -> ObjectResult<u64> {
         let Some(&point) = points.last() else { return Ok(0) };
         // Only these headers lead to the chunks that an interrupted removal has left.
         if is_enforced(Rule::PurgeChunksBeforeTrim) {
             self.finish_expiry(&key, &chunked_versions).await?;
         }
+        let _permit = link_window.acquire_permit(1, latest_version.saturating_sub(point.first_version)).await;
         match self.write_record(&key, Operation::Trim(point), Condition::Always).await {
             Ok(_) => Ok(point.first_version - first_version),
             // A concurrent trim came first, or this one's header takes more quota than it frees.
@@ -123,11 +129,21 @@ impl Client {
 
 impl TrimPlan {
     fn new(latest: &RecordHeader) -> Self {
-        Self { first_version: latest.get_first_version(), ..Self::for_purge(&latest.key) }
+        Self {
+            first_version: latest.get_first_version(),
+            latest_version: latest.version,
+            ..Self::for_purge(&latest.key)
+        }
     }
 
     pub fn for_purge(key: &Key) -> Self {
-        Self { key: key.clone(), first_version: 1, points: Vec::new(), chunked_versions: Vec::new() }
+        Self {
+            key: key.clone(),
+            first_version: 1,
+            latest_version: 0,
+            points: Vec::new(),
+            chunked_versions: Vec::new(),
+        }
     }
 
     /// Adds a point after each version in the consecutive `links`, oldest first, that is below `end_version` and
