@@ -91,6 +91,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [chunk-reuse](chunk-reuse.md) | A version that extends the current one shares its chunks, and a killed put resumes |
 | [chunk-removal](chunk-removal.md) | Chunks are removed only after a saved record that no loss has undone |
 | [long-histories](long-histories.md) | Skip hashes prove an old version without the later ones |
+| [retention-cost](retention-cost.md) | Fewer checkpoints for expiries, a bound on a pass's links in flight, and chunks found without whole histories |
 | [trimming](trimming.md) | An owner-signed trim point frees expired headers, and readers see it |
 | [attested-ages](attested-ages.md) | Members attest ages from their uptime, so wrong wall clocks remove nothing early |
 | [restore-by-time](restore-by-time.md) | A restoration by time refuses a key unless each version's side of that time is proved |

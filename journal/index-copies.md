@@ -39,8 +39,8 @@ that covers its log and has another signer. Only the writer and the standby catc
 | 800,000 | 2.00 | 167 MB | 1.1 s | 108 MB, 0.5 s |
 | 2,250,000 | 2.00 | 387 MB | 2.6 s | 240 MB, 3.1 s |
 
-Linear extrapolation to 4.5 million gives 730 MB, within the goal of 1 GB, and 5.0 s, exactly the goal. **That size is not measured:** one preload was refused as overloaded, and one exceeded its time.
-From 16 to 24 s after the last restart, most nodes used 0.4 to 1.1% of a core. In the larger run three of the owner's used about 7%; freeing dropped indexes may explain that, but I did not check.
+A later run at the full 4.5 million, on a quiet machine with 32 cores and a disk, without LTO, met the goals of 1 GB and 5 s: 2.00 copies, 730 MB and 3.5 s on the replica, and at most 442 MB and 2.1 s on the owner's nodes.
+In the first two runs, from 16 to 24 s after the last restart, most nodes used 0.4 to 1.1% of a core. In the larger run three of the owner's used about 7%; freeing dropped indexes may explain that, but I did not check.
 
 ## What remains
 

@@ -70,7 +70,7 @@ machine with a load average of 100 to 200. Memory and disk are sums over six nod
 Between the last two passes, 270,000 expired updates left no measurable quota or disk. But **the goal of a level within 5% was missed**: the passes came ever more rarely.
 A node paused for ten times a pass's duration, and the next pass then had more to remove. That diverges once removing an update takes over a tenth of the time between two.
 The pause now omits 200 µs per removed version. That change is not measured. Put p99 rose from about 50 ms to 2 to 3 s in the minutes of those large passes, which is unexplained
-beyond the machine's load. The benchmark with 30 million records at 50,000 updates a second was not run.
+beyond the machine's load. [Retention-cost](retention-cost.md) has the benchmark of a large owner.
 
 Wrong guesses:
 

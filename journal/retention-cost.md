@@ -1,0 +1,69 @@
+# What retention costs a large owner
+
+## The problem
+
+The goal is a put p99 of 25 ms for one owner with 30 million records at 50,000 updates a second, while retention runs. `benchmarks/history.py owner` turns retention on after a third of the
+peak mix. All runs but two had 36 nodes, on one machine with 32 cores and one disk, and a build without LTO. Each row is **one run**, without a refusal or a violation.
+
+| Records | Variant | Put p50, p99 in ms | Median of the seconds' p99: before retention, in the second half | Checkpoints |
+|---|---|---|---|---|
+| 2 million | Before | 15.0, 246 | 32, 80 | 47 |
+| 2 million | Pacing only from 85% CPU | 16.6, 143 | 44, 97 | 52 |
+| 2 million | No pacing | 15.2, 133 | 65, 112 | 60 |
+| 2 million | 24 nodes | 11.4, 121 | 43, 92 | 42 |
+| 2 million | 24 nodes, no pacing | 13.1, 162 | 40, 121 | 46 |
+| 2 million | After | 33.8, 279 | 58, 164 | 27 |
+| 2 million | After, on tmpfs | 10.2, 57 | 23, 50 | 25 |
+| **25 million** | After | **17.4, 69** | 38, 59 | 14 |
+
+The last three runs had the changes below, and other changes of the same day. Their virtual CPUs also waited 89 to 149 s for the host, against about 1 s in the others, so the two groups' latencies
+are not comparable. The disk had 78 GB free, which is too little for 30 million records.
+
+**The goal is missed by a factor of 2.7.** Only a pool without a disk and without retention comes near it. The 36 nodes write 200 to 300 MB a second to one disk, and the machine is about 70% busy before a pass adds its load.
+A pass works on neighbouring keys, so one shard gets all of its 256 reads and 128 writes. We did not try pacing it: a pass must also keep up with the overwrites.
+
+A wrong guess was that the event loop's pacing set the p99, because it had raised the median to 106 ms on a shared machine. Without it, nothing improved.
+
+## Checkpoints
+
+Every expiry made a checkpoint due, after a delay that allows 5 MB a second. A node under steady retention could therefore write 430 GB a day, five times a mean node's log, however little it freed.
+
+| Option | Verdict |
+|---|---|
+| Only the threshold for garbage | Rejected. An idle node would keep up to 1/32 of its disk for good |
+| Only while the log is not busy | Rejected. A mean node's log is just below that rate |
+| **A delay for 50 KB a second, while space is ample** | Chosen. A mean node then takes 2.3 hours. Purges, scarce space and much garbage keep the short delay |
+
+With 2 million records, the checkpoints fell from 47 to 27, and from 2.6 to 1.5 GB. Its effect on latency is not separated.
+
+## Links in flight
+
+[One expiry](long-histories.md) names at most 4,096 versions, but a pass had 128 in flight, and neighbouring keys share a commit. A pass's writes now name at most 8,192 links together.
+`benchmarks/history.py breadth --versions 300000`, six nodes on eight cores of a busy machine, alternating:
+
+| | Put p99 during the pass, ms | Slowest put, ms | Seconds until the last key expired |
+|---|---|---|---|
+| Before | 827, 479, 1,114 | 973, 627, 1,259 | 4.6, 5.0, 3.0 |
+| After | 67, 59, 78 | 92, 77, 132 | 5.1, 4.8, 7.3 |
+
+The limit also bounds a pass at 80,000 links a second over a round trip of 100 ms. A smaller one would not keep up with the busiest lab.
+
+## Finding chunks
+
+Any retained version can refer to a removed version's chunks: a forced seal can roll an upload's marker back, and a user without the purge permission can copy a manifest.
+Each completion of a multipart upload, and each expiry and trim of a large value, therefore held its key's whole history in memory.
+
+| Option | Verdict |
+|---|---|
+| Read only the links since the upload's start | Rejected. Only the marker gives that time, and the same user can forge it |
+| A count of manifests in each header | Rejected. Metadata is opaque to nodes, and older chains lack it |
+| Wait until the expired bytes exceed the history's | Rejected. One large value among many small ones would never expire |
+| **Read in windows, keep only the manifests, and continue by hash from the client's last read** | Chosen. The result is exactly that of a whole read |
+
+A completion whose chunks all belong to its manifest reads no history. Behind 1,000 versions, `remove_chunks_behind_long_history` requires under 50 links for two expiries.
+A process's first expiry still reads every retained link, and a purge every link that it frees.
+
+## The limit of 1,024 ranges
+
+It stays. Each range takes 16 bytes in every later header of its key, so a higher limit only moves the problem, and so does a bitmap. Moving old ranges into a chain of their own would
+end the rule that the latest header alone shows whether a version is removed, on which reads, transfers and proofs rely.
