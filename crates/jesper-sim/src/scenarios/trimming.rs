@@ -1,7 +1,7 @@
 //! Trimming of expired history. Each invariant has a scenario that fails without its rule.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -52,6 +52,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     trim_after_interrupted_expiry,
     fork_below_trim_point,
     remove_chunks_behind_long_history,
+    expire_long_histories_in_turn,
 ];
 
 const VERSION_COUNT: u64 = 6;
@@ -434,6 +435,43 @@ pub fn remove_chunks_behind_long_history(simulation: &mut Simulation, _: Roles) 
             .await
     })?;
     ensure!(chunks.is_empty(), Convergence, "the purge has left the chunks {chunks:?}");
+    Ok(())
+}
+
+/// The versions of three keys exceed the links that a pass may have in flight, and those of two do not.
+pub fn expire_long_histories_in_turn(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    simulation.start_retention(0)?;
+    simulation.retry_task(async |client| {
+        let put_version = |index: u64| {
+            client.records().write(create_object_key(index % 3), create_put(0), WriteOptions::default())
+        };
+        let puts = stream::iter(0..9000).map(put_version).buffer_unordered(512);
+        Ok(puts.try_for_each(|_| async { Ok(()) }).await?)
+    })?;
+    let keys = Arc::new(Mutex::new(BTreeSet::new()));
+    let expiring_keys = keys.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        let Payload::Request(_, Request::Write(write)) = &packet.payload else { return false };
+        let is_expiry = matches!(write.operation, Operation::Expire { .. });
+        expiring_keys.lock().extend(is_expiry.then(|| write.key.clone()));
+        is_expiry
+    }));
+    let task = simulation.spawn_task(async |client| {
+        client.apply_retention(&client.get_namespace(client.lab(), NAMESPACE).await?).await
+    })?;
+    simulation.wait_until(MILLISECOND, 60 * SECOND, |_| {
+        Ok(keys.lock().is_empty().then_some("no expiry was sent"))
+    })?;
+    simulation.run_for(SECOND)?;
+    let key_count = keys.lock().len();
+    ensure!(key_count <= 2, Robustness, "the expiries of {key_count} keys are in flight");
+    simulation.heal_network();
+    let _ = simulation.join_task(task)?;
+    simulation.retry_task(async |client| {
+        client.apply_retention(&client.get_namespace(client.lab(), NAMESPACE).await?).await
+    })?;
+    let is_expired = |latest: &RecordHeader| latest.find_retained_version(1) == latest.version;
+    ensure!(simulation.list_latest_headers()?.iter().all(is_expired), Convergence, "a key has old versions");
     Ok(())
 }
 
