@@ -88,6 +88,13 @@ def measure_get(network: Network, arguments: argparse.Namespace, _: int, byte_co
     return {"mb_s": rate, "replica_bytes": round(sum(shares), 2), "busiest_replica_bytes": round(max(shares), 2)}
 
 
+def measure_stream(network: Network, arguments: argparse.Namespace, _: int, _byte_count: int) -> dict[str, float]:
+    """Reads one file, whose chunks the client verifies, and discards it."""
+    start = time.monotonic()
+    network.run_client(0, f"get lab-00:data/{arguments.steps.index('put')}/0 -o {os.devnull}")
+    return {"mb_s": round((arguments.mib << 20) / (time.monotonic() - start) / 1e6, 1)}
+
+
 def measure_small_puts(network: Network, arguments: argparse.Namespace, index: int, _: int) -> dict[str, float]:
     report = network.directory / "report.json"
     options = f"--dir {network.directory}/client --duration {arguments.small_put_seconds}s --report {report}"
@@ -127,6 +134,7 @@ def measure_repair(network: Network, _arguments: argparse.Namespace, _: int, byt
 STEPS = {
     "put": measure_put,
     "get": measure_get,
+    "stream": measure_stream,
     "small": measure_small_puts,
     "mixed": measure_mixed,
     "repair": measure_repair,
@@ -136,7 +144,7 @@ STEPS = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", type=Path, help="the directory of jesper and jesper-bench")
-    parser.add_argument("steps", nargs="+", choices=STEPS, help="get and repair need an earlier put")
+    parser.add_argument("steps", nargs="+", choices=STEPS, help="get, stream and repair need an earlier put")
     parser.add_argument("--mib", type=int, default=2048, help="per file; TMPDIR needs 8 times the files per put")
     parser.add_argument(
         "--source-parent", default="/var/tmp", help="not on tmpfs, whose files `sync` reads three times"

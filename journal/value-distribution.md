@@ -54,6 +54,12 @@ In the simulator at 20 Mbit/s, two seeds each, an upload of 24 MiB reached 86% o
 - **Waiting for the fifth replica made a lone put of 200 KB take 1.1 s** beside one slow replica. Up to 256 KiB now take no relay, and wait only briefly for the last two.
 - **Wider windows did not speed up a repair.** It stayed at 38 MB/s, because the kernel's send buffer of 4 MiB is the same limit. The prototype's proxy had hidden that.
 
+- **Gets used one connection.** A replica was chosen by its round trip, and the first sample includes handshakes for all but one. That replica served 99% and 52% of two gets.
+  Counting each replica's unanswered chunks brought the busiest one to 35% and 42%.
+- **A put timed out behind a queue of 12.5 kB** although bytes kept leaving. The queue dropped the client's large segments, so its kernel sent 7 kB a second, and the socket became
+  writable once in 9 s. The client now asks the kernel for its unsent bytes while a write is blocked.
+- **A write whose conflict stayed unconfirmed never returned** (random seeds 3536 and 6629). Each repeated upload counted as progress.
+
 ## Review
 
 A model that did not write this reviewed it, and found two bugs.
@@ -76,5 +82,5 @@ A model that did not write this reviewed it, and found two bugs.
 
 - A split makes the client send that shard's held values again: 13% of an upload of 24 MiB. With the moves that follow it the owner sends 1.4 to 2.1 bytes
   per byte, because learners get direct copies. `upload_through_split` allows 1.25 without the moves, and `upload_through_split_and_moves` 2.5.
-- A client uplink of 1 Mbit/s with a queue of 12.5 kB still times out (`put_times_out_behind_short_queue`).
-- The client still has the transfer clock, for downloads and to see bytes leave.
+- The client still has the transfer clock. A plain inactivity timeout suits uploads, whose receiver is the client's own lab, and they have one. For a download it would let a replica
+  that sends a byte now and then suppress every hedge, and the minimum rate and the bound that prevent this are most of the clock. Its removal was not attempted.

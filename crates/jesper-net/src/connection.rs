@@ -37,6 +37,8 @@ const IDLE_PERIOD: Duration = Duration::from_secs(300);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time allowed for the remote endpoint to read a final frame.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A socket becomes writable only after tens of kilobytes have left, so a client looks for progress this often.
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// An endpoint logs at most one version mismatch per interval, because anyone can cause one.
 const VERSION_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -75,6 +77,7 @@ pub(crate) async fn run_connection(
         },
         unsent: Bytes::new(),
         segment_bytes: 0,
+        kernel_backlog: None,
         has_recent_traffic: false,
     };
     match connection.transfer_frames().await {
@@ -101,6 +104,8 @@ struct Connection {
     unsent: Bytes,
     /// The size of that whole segment, which stays allocated.
     segment_bytes: usize,
+    /// From a client's blocked write until the kernel has sent it: the unsent bytes, and the timer for the next count.
+    kernel_backlog: Option<(usize, Pin<Box<Sleep>>)>,
     has_recent_traffic: bool,
 }
 
@@ -190,7 +195,7 @@ impl Connection {
             )?;
         }
         if self.dispatcher.guard.shared.handler.is_none() {
-            self.record_transfers(read_bytes);
+            self.record_transfers(context, read_bytes);
         }
         self.has_recent_traffic |= read_bytes + written_bytes > 0;
         if read_bytes.max(written_bytes) < IO_QUANTUM_BYTES { Poll::Pending } else { Poll::Ready(Ok(())) }
@@ -250,13 +255,24 @@ impl Connection {
         }
     }
 
-    fn record_transfers(&mut self, read_bytes: usize) {
+    fn record_transfers(&mut self, context: &mut Context<'_>, read_bytes: usize) {
         let LinkGuard { shared, link, .. } = &self.dispatcher.guard;
         let is_reading = self.stream.has_incomplete_record() || self.decoder.has_incomplete_frame();
         shared.transfer_clock.record_transfer(&link.progress, Direction::Download, read_bytes, is_reading);
-        let is_writing = !self.stream.is_flushed() || !self.unsent.is_empty();
-        let sent_bytes = self.stream.take_sent_byte_count();
-        shared.transfer_clock.record_transfer(&link.progress, Direction::Upload, sent_bytes, is_writing);
+        let is_blocked = !self.stream.is_flushed() || !self.unsent.is_empty();
+        let previous = self.kernel_backlog.take().map(|(byte_count, _)| byte_count);
+        let backlog = if is_blocked || previous.is_some() { self.stream.count_kernel_backlog() } else { 0 };
+        let sent_bytes = (self.stream.take_sent_byte_count() + previous.unwrap_or(0)).saturating_sub(backlog);
+        shared.transfer_clock.record_transfer(
+            &link.progress,
+            Direction::Upload,
+            sent_bytes,
+            is_blocked || backlog > 0,
+        );
+        if backlog > 0 {
+            let (_, timer) = self.kernel_backlog.insert((backlog, Box::pin(sleep(BACKLOG_POLL_INTERVAL))));
+            let _ = timer.as_mut().poll(context);
+        }
     }
 
     async fn close(&mut self, reason: NetError) {

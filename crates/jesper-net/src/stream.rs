@@ -143,6 +143,20 @@ impl SecureStream {
         self.unsent.records.is_empty() && self.background_send.is_none()
     }
 
+    /// Returns the bytes that the socket has taken but not sent, or 0 if the kernel does not report them.
+    pub fn count_kernel_backlog(&self) -> usize {
+        #[cfg(target_os = "linux")]
+        {
+            let (descriptor, mut byte_count) =
+                (std::os::fd::AsRawFd::as_raw_fd(&self.socket), 0 as libc::c_int);
+            // SAFETY: the descriptor is open, and this request writes one `c_int`.
+            if unsafe { libc::ioctl(descriptor, libc::SIOCOUTQNSD as _, &raw mut byte_count) } == 0 {
+                return byte_count as usize;
+            }
+        }
+        0
+    }
+
     pub fn take_sent_byte_count(&mut self) -> usize {
         std::mem::take(&mut self.sent_byte_count)
     }

@@ -4,6 +4,7 @@ The control has 500 Mbit/s.
 """
 
 import os
+import subprocess
 
 from pyarrow import fs
 
@@ -15,6 +16,8 @@ from regressions.harness.s3 import ACCESS_KEY, SECRET_KEY, Gateway
 def test_s3_part_upload_times_out(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", timeout="60s") as pool:
         limit_lab_bandwidth(pool, "lab-00", 500 if is_control else 10)
+        # A larger segment would not fit in the uplink's queue.
+        subprocess.run(["ip", "link", "set", "lo", "gso_max_size", "3000"], check=True)
         pool.start_all()
         pool.run_checked("namespace", "create", "data")
         pool.save_value("lab-00:data/first", "1")
