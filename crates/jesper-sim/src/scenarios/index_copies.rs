@@ -1,9 +1,12 @@
 //! Scenarios for the indexes that the nodes of an owner keep.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::status::ShardStatus;
+use jesper_types::{status::ShardStatus, wire::Response};
 
 use super::{
     Roles,
@@ -13,6 +16,7 @@ use super::{
 };
 use crate::{
     checkers::{CheckResult, ensure},
+    client::{Action, Write},
     config::Config,
     network::{Endpoint, Payload},
     scheduler::SECOND,
@@ -25,6 +29,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     keep_index_while_replica_lags,
     replay_certificate_to_dropped_index,
     purge_value_of_dropped_index,
+    retry_old_writes_of_hot_key,
 ];
 
 const OWNER_NODE_COUNT: usize = 8;
@@ -180,4 +185,38 @@ fn wait_for_drop(simulation: &mut Simulation, index: usize) -> CheckResult {
 fn list_indexes(simulation: &Simulation, index: usize) -> Vec<ShardStatus> {
     let shards = simulation.get_core(index).into_iter().flat_map(|core| core.get_status().shards);
     shards.filter(|shard| shard.owner == simulation.pool.labs[0].id).collect()
+}
+
+/// A new writer's index lacks the older links of a hot key. An old request still applies exactly once, whether or not an
+/// earlier attempt was saved.
+fn retry_old_writes_of_hot_key(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    const LATER_PUT_COUNT: u64 = 40;
+    let owner = simulation.pool.labs[0].id;
+    let [applied, unsent] = [(); 2].map(|()| simulation.create_put(create_key(0)));
+    let call = simulation.run_call(0, owner, Action::Write(applied.clone()))?;
+    let first_version = call.get_saved_write().expect("the pool has no fault").header.version;
+    for _ in 0..LATER_PUT_COUNT {
+        simulation.run_for(SECOND / 2)?;
+        simulation.require_put()?;
+    }
+    simulation.crash_node(writers[0], true);
+    simulation.require_put()?;
+    let conflict_count = Rc::new(Cell::new(0));
+    let counter = conflict_count.clone();
+    simulation.network.filter = Some(Box::new(move |packet| {
+        let is_conflict = matches!(packet.payload, Payload::Response(_, Ok(Response::Conflict { .. })));
+        counter.update(|count| count + u32::from(is_conflict));
+        false
+    }));
+    for (write, expected) in [(applied, first_version), (unsent, first_version + LATER_PUT_COUNT + 2)] {
+        let call = simulation.run_call(0, owner, Action::Write(Write { is_retry: true, ..write }))?;
+        let version = call.get_saved_write().map(|saved| saved.header.version);
+        ensure!(version == Some(expected), Authenticity, "a retry has version {version:?}, not {expected}");
+    }
+    ensure!(
+        conflict_count.get() == 2,
+        Robustness,
+        "the index lacked the links for {conflict_count:?} retries"
+    );
+    simulation.finish_run()
 }

@@ -22,6 +22,10 @@ const MAX_ENTRIES_PER_PROOF: u32 = 1024;
 pub const MAX_ITEMS_PER_PAGE: usize = 512;
 /// After a page cache miss, this many of the next keys' records are loaded in parallel.
 const PREFETCHED_RECORD_COUNT: usize = 32;
+/// Beyond this many versions of a key, an index gets only the links of the following time, so that its transfer does not
+/// grow with the key's updates. A client searches the replicas' chains for an older request id (journal/busy-owner.md).
+const MIN_INDEXED_VERSIONS: u64 = 16;
+const MAX_HOT_LINK_AGE_US: u64 = 10_000_000;
 
 /// Untrusted until [`Ledger::import_page`] has verified it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -137,9 +141,12 @@ impl TransferScope {
     /// A chain ends where `latest` has trimmed it. An index needs links only to recognize retries, so its chain ends
     /// with the first link that is too old for that, which proves that no younger one was withheld.
     pub fn omits_predecessors(&self, latest: &RecordHeader, link: &RecordHeader) -> bool {
+        let max_age = match latest.version.saturating_sub(link.version) {
+            ..MIN_INDEXED_VERSIONS => REQUEST_ID_RETENTION_US,
+            _ => MAX_HOT_LINK_AGE_US,
+        };
         latest.is_first_link(link)
-            || !self.with_values
-                && link.timestamp < self.head_timestamp.saturating_sub(REQUEST_ID_RETENTION_US)
+            || !self.with_values && link.timestamp < self.head_timestamp.saturating_sub(max_age)
     }
 }
 

@@ -71,6 +71,24 @@ fn an_index_transfer_has_no_values_and_only_recent_links() {
 }
 
 #[test]
+fn an_index_transfer_has_only_the_last_seconds_of_a_hot_key() {
+    // 101 links are within 10 s, and 16 versions are always kept. One more link shows that the rest are older.
+    for (interval_us, expected_count) in [(100_000, 102), (2_000_000, 17)] {
+        let (mut source, shard_id) = TestNode::with_shard(true);
+        for index in 0..300 {
+            source.now = index * interval_us;
+            let mut put = create_put("hot", "value");
+            put.request_id.created_at = source.now;
+            source.commit(&shard_id, vec![put]);
+        }
+        let (mut writer, _) = TestNode::with_shard(false);
+        let (target, pages) = source.export_to(&writer, &shard_id);
+        assert!(writer.import(&shard_id, &target, &pages).unwrap());
+        assert_eq!(writer.verify_contents()[&shard_id].chains[0].len(), expected_count);
+    }
+}
+
+#[test]
 fn the_heads_of_many_terms_are_divided_among_pages() {
     let (mut source, shard_id) = TestNode::with_shard(true);
     for number in 0..500 {
