@@ -51,10 +51,15 @@ impl KeyMix {
         match self {
             Self::Peak { stream_count, append_count, .. } if rng.random_bool(APPEND_SHARE) => {
                 *append_count += 1;
-                let name = format!("log/{:02}/{append_count:010}", rng.random_range(0..*stream_count));
-                Key::new(key.namespace(), name).expect("the key is short")
+                create_append_key(rng.random_range(0..*stream_count), *append_count)
             }
             _ => key,
         }
     }
+}
+
+/// Returns a key after all those of [`create_key`], which ascends with `index` within its stream.
+pub fn create_append_key(stream_index: usize, index: usize) -> Key {
+    Key::new(create_key(0).namespace(), format!("log/{stream_index:02}/{index:010}"))
+        .expect("the key is short")
 }

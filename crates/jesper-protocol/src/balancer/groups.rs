@@ -17,14 +17,20 @@ use crate::{context::Context, shard::LocalShard};
 const FULL_SHARDS_PER_GROUP: f64 = 8.0;
 /// Each group costs its writer packets, so one without spare CPU time lets its groups grow by this factor.
 const BUSY_CAPACITY_FACTOR: f64 = 4.0;
+/// For its rate, a group grows only by this much per shard to move. Every node of the lab verifies each shard's two seals.
+const BUSY_CAPACITY_PER_MOVED_SHARD: f64 = 0.25;
 /// Beyond this many groups per node, dividing one for its rate only adds commits.
 const MAX_BUSY_GROUPS_PER_NODE: usize = 2;
+/// Each moved shard costs two seals, so a division omits the many light shards that would make its halves equal.
+const MIN_SHARE_OF_HALF: f64 = 0.9;
 /// A new group gets the one of this many ids whose replicas hold the fewest of the owner's other groups.
 const CANDIDATE_ID_COUNT: usize = 64;
 
 /// A group as the lab's descriptors show it.
 struct Group {
     writer: Option<NodeId>,
+    /// It differs from `writer` while the group avoids a slow machine.
+    assigned_writer: Option<NodeId>,
     replicas: Vec<NodeId>,
     shard_count: usize,
 }
@@ -85,7 +91,13 @@ pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, causes: 
             members.iter().map(|local| (compute_load(context, local, get_rate(local)), local.shard.id)),
         );
         let (moved_ids, moved_load, total_load) = select_half(loads);
-        let capacity = if is_too_busy || context.has_spare_cpu() { 1.0 } else { BUSY_CAPACITY_FACTOR };
+        let capacity = match (context.has_spare_cpu(), is_too_busy) {
+            (true, _) => 1.0,
+            (false, true) => {
+                BUSY_CAPACITY_FACTOR.min(1.0 + BUSY_CAPACITY_PER_MOVED_SHARD * moved_ids.len() as f64)
+            }
+            (false, false) => BUSY_CAPACITY_FACTOR,
+        };
         // Moving cold shards away from a single hot one would relieve nobody.
         let is_overloaded =
             total_load > capacity && moved_load > 0.25 || causes.requested_ids.contains(&group_id);
@@ -114,6 +126,7 @@ fn list_groups(context: &Context) -> BTreeMap<u64, Group> {
         let create_group = || Group {
             // A node that is down keeps its groups, because a failover moves no data.
             writer: context.membership.list_writers(descriptor).first().copied(),
+            assigned_writer: context.find_assigned_writer(descriptor),
             replicas: descriptor.replicas.map(|replica| replica.node).into(),
             shard_count: 0,
         };
@@ -161,23 +174,37 @@ fn assign_idle_writers(
 }
 
 /// Returns a random one of the nodes whose machine, and then whose own process, writes the fewest groups.
-/// Among those, directory nodes come last.
+/// Among those, directory nodes come last. A machine gets at most one writing node per core, because the groups of one
+/// node share its ticks, its log syncs and its packets to each client.
 fn select_writer(context: &mut Context, groups: &BTreeMap<u64, Group>) -> Option<NodeId> {
     let mut nodes_by_count = BTreeMap::<_, Vec<NodeId>>::new();
     let directory_nodes = context.membership.list_directory_nodes(&context.me.node.lab);
-    for node in list_usable_nodes(context) {
-        let own_count = groups.values().filter(|group| group.writer == Some(node)).count();
+    let mut nodes = list_usable_nodes(context);
+    let count_own_groups =
+        |node: &NodeId| groups.values().filter(|group| group.writer == Some(*node)).count();
+    let writers = Vec::from_iter(nodes.iter().copied().filter(|node| count_own_groups(node) > 0));
+    nodes.retain(|node| {
+        let host_writers = writers.iter().filter(|writer| context.get_host(writer) == context.get_host(node));
+        writers.contains(node) || host_writers.count() < context.machine.core_count.into()
+    });
+    for node in nodes {
         nodes_by_count
-            .entry((count_host_groups(context, groups, &node), own_count, directory_nodes.contains(&node)))
+            .entry((
+                count_host_groups(context, groups, &node),
+                count_own_groups(&node),
+                directory_nodes.contains(&node),
+            ))
             .or_default()
             .push(node);
     }
     nodes_by_count.pop_first()?.1.choose(&mut context.rng).copied()
 }
 
+/// A group that has left its machine counts for both, because that one had no room for it.
 fn count_host_groups(context: &Context, groups: &BTreeMap<u64, Group>, node: &NodeId) -> usize {
     let host = context.get_host(node);
-    groups.values().filter_map(|group| group.writer).filter(|writer| context.get_host(writer) == host).count()
+    let is_on_host = |writer: &NodeId| context.get_host(writer) == host;
+    groups.values().filter(|group| group.writer.iter().chain(&group.assigned_writer).any(is_on_host)).count()
 }
 
 /// Adds a group whose preferred writer is `writer`, and returns its id.
@@ -192,7 +219,7 @@ fn create_group(context: &mut Context, groups: &mut BTreeMap<u64, Group>, writer
         .map(|id| (id, membership.place_replicas(&writer.lab, ReplicaGroupId::from_group(id), &|_| false)))
         .take(CANDIDATE_ID_COUNT)
         .min_by_key(|(_, replicas)| count_shared(replicas))?;
-    groups.insert(id, Group { writer: Some(writer), replicas, shard_count: 0 });
+    groups.insert(id, Group { writer: Some(writer), assigned_writer: None, replicas, shard_count: 0 });
     Some(id)
 }
 
@@ -204,19 +231,19 @@ fn compute_load(context: &Context, local: &LocalShard, rate: u64) -> f64 {
     size_share / FULL_SHARDS_PER_GROUP + rate as f64 / limits.split_updates_per_second as f64
 }
 
-/// Divides the shards into two parts of similar load. Returns the part without the busiest shard, its load, and the total.
+/// Returns the fewest shards that have about half of the load, their load, and the total. The busiest shard stays.
 fn select_half<T>(mut loads: Vec<(f64, T)>) -> (Vec<T>, f64, f64) {
     loads.sort_by(|first, second| second.0.total_cmp(&first.0));
-    let (mut moved, mut moved_load, mut kept_load) = (Vec::new(), 0.0, 0.0);
-    for (load, id) in loads {
-        if moved_load < kept_load {
+    let total_load: f64 = loads.iter().map(|(load, _)| load).sum();
+    let (mut moved, mut moved_load) = (Vec::new(), 0.0);
+    let half_load = (total_load / 2.0).min(total_load - loads[0].0);
+    for (load, id) in loads.into_iter().skip(1) {
+        if moved_load < MIN_SHARE_OF_HALF * half_load && 2.0 * moved_load + load < total_load {
             moved_load += load;
             moved.push(id);
-        } else {
-            kept_load += load;
         }
     }
-    (moved, moved_load, moved_load + kept_load)
+    (moved, moved_load, total_load)
 }
 
 #[cfg(test)]
@@ -228,5 +255,11 @@ mod tests {
         let loads = vec![(1.0, 'a'), (4.0, 'b'), (2.0, 'c'), (3.0, 'd')];
         assert_eq!(select_half(loads), (vec!['d', 'c'], 5.0, 10.0));
         assert_eq!(select_half(vec![(9.0, 'a'), (1.0, 'b'), (1.0, 'c')]), (vec!['b', 'c'], 2.0, 11.0));
+    }
+
+    #[test]
+    fn light_shards_stay_if_busy_ones_make_up_half_of_the_load() {
+        let loads = [100.0; 4].into_iter().chain([1.0; 20]).zip(0..).collect();
+        assert_eq!(select_half(loads), (vec![1, 2], 200.0, 420.0));
     }
 }

@@ -282,6 +282,7 @@ impl Core {
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);
         let recovery = std::mem::take(&mut parent.recovery);
         let nonces = parent.get_parent_nonces();
+        let update_rate = parent.get_update_rate() / successors.len().max(1) as u64;
         parent.close(context, &moved);
         self.ages.replace_shard(&mut context.ledger, &id, successors);
         context.ledger.derive_successors(&id, &succession.seal.successors);
@@ -298,6 +299,7 @@ impl Core {
             local.delegation = delegation.filter(|_| shard.descriptor.slot.id == slot_id);
             local.recovery.inherit_checks(&mut context.ledger, shard, &recovery);
             local.inherit_nonces(&nonces);
+            local.inherit_update_rate(context, update_rate);
             // Only the process that signed the seal continues its term.
             let term = succession.certificate.head().counter.term;
             if writer_term.is_some_and(|own| own == term || !is_enforced(Rule::SignerContinuesTerm)) {

@@ -60,6 +60,16 @@ impl WriteLoad {
 }
 
 impl LocalShard {
+    /// Gives a successor `update_rate` until it has measured its own. A group whose shards keep splitting would
+    /// otherwise seem idle, and not divide.
+    pub fn inherit_update_rate(&mut self, context: &Context, update_rate: u64) {
+        if update_rate > 0 {
+            let window = Window { started_at: context.now, ..Window::default() };
+            self.write_load =
+                WriteLoad { update_rate, split_key: None, written_at: Some(context.now), window };
+        }
+    }
+
     /// Returns the updates per second that this node receives as the writer.
     pub fn get_update_rate(&self) -> u64 {
         if self.role.is_writer() { self.write_load.update_rate } else { 0 }

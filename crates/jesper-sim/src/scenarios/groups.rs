@@ -11,6 +11,7 @@ use crate::{
     checkers::{CheckResult, ensure},
     config::Config,
     faults::Fault,
+    key_mix::create_append_key,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -19,6 +20,7 @@ use crate::{
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     use_enough_groups_for_all_nodes,
     divide_busy_groups after set_low_split_rate,
+    divide_group_of_splitting_shard after set_low_split_rate,
     divide_groups_for_reads after set_low_split_rate,
     divide_group_on_request,
     change_group_repeatedly,
@@ -75,6 +77,26 @@ pub fn divide_busy_groups(simulation: &mut Simulation, Roles { writers, .. }: Ro
         (5..=9).contains(&group_count) && refused_count == 0,
         Convergence,
         "group_count is {group_count}, and refused_count is {refused_count}"
+    );
+    simulation.finish_run()
+}
+
+/// Appends make one shard split again and again. Its group divides meanwhile, and the idle shards stay where they are.
+fn divide_group_of_splitting_shard(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    let initial_groups = list_groups(simulation)?;
+    for index in 0..12_000 {
+        let action = simulation.create_put_action(create_append_key(index * 7 % 32, index));
+        simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+        simulation.run_for(MILLISECOND)?;
+    }
+    let (group_count, directory) = (list_groups(simulation)?.len(), simulation.merge_directories()?);
+    let sealed_count =
+        initial_groups.values().flatten().filter(|shard| directory.is_sealed(&shard.id)).count();
+    ensure!(
+        group_count >= initial_groups.len() + 2 && sealed_count == 1,
+        Convergence,
+        "group_count is {group_count}, and sealed_count is {sealed_count}"
     );
     simulation.finish_run()
 }
