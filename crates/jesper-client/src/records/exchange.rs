@@ -30,6 +30,8 @@ const UNBUDGETED_RETRY_DELAY_US: u64 = 2_000_000;
 const MAX_TRANSFER_POLL_INTERVAL_US: u64 = 100_000;
 /// Later requests do not postpone the deadline, or a node that answers every retry slowly could do so indefinitely.
 const MAX_EXTENDING_CALLS: u64 = 12;
+/// A timer that is later than this shows that the process has waited for a CPU.
+const MAX_WAKE_DELAY_US: u64 = 50_000;
 
 pub(super) struct Exchange<'a, E: Environment, P> {
     pub client: &'a RecordClient<E>,
@@ -40,6 +42,8 @@ pub(super) struct Exchange<'a, E: Environment, P> {
     /// It is postponed by the time that the requests wait for transfers in progress.
     pub deadline: Timestamp,
     pub calls: Vec<Call<P>>,
+    /// Whether this process has handled an event late, so that the calls' latencies include its own delay.
+    pub has_woken_late: bool,
     /// Parallel to `calls`.
     replies: Vec<E::Reply>,
     discovery_replies: Vec<E::Reply>,
@@ -96,6 +100,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             now: client.environment().get_time(),
             deadline,
             calls: Vec::new(),
+            has_woken_late: false,
             replies: Vec::new(),
             discovery_replies: Vec::new(),
             discovery_labs: Vec::new(),
@@ -145,8 +150,11 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             self.client.record_redirect(&self.route.shard, self.now);
             return Event::Sealed;
         }
-        let input = self.wait_for_input(wake_at.max(self.min_wake_at).min(self.deadline)).await;
+        let wake_at = wake_at.max(self.min_wake_at).min(self.deadline);
+        let input = self.wait_for_input(wake_at).await;
+        let due_at = wake_at.max(self.now);
         self.now = self.client.environment().get_time();
+        self.has_woken_late |= self.now.saturating_sub(due_at) > MAX_WAKE_DELAY_US;
         let is_reply = matches!(input, Input::Reply(..));
         let is_transferring = !is_reply && self.exclude_transfer_time();
         // A read finishes its transfer when another operation learns of a seal, because the page arrives anyway.

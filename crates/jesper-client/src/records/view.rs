@@ -211,8 +211,9 @@ impl Routes {
     fn create_route(&mut self, shard: Arc<Shard>, directory: &ShardRegistry) -> Arc<Route> {
         let lineage_ids: Vec<_> = directory.list_lineage_ids(shard.id).collect();
         let write_windows = self.write_windows.entry(shard.descriptor.owner).or_default();
+        let parent_window = lineage_ids.iter().find_map(|id| Some(&*self.by_shard.get(id)?.write_window));
         let route = Route {
-            write_window: write_windows.get_or_create(shard.descriptor.slot.id),
+            write_window: write_windows.get_or_create(shard.descriptor.slot.id, parent_window),
             watermark_ids: Vec::from_iter(
                 lineage_ids
                     .iter()

@@ -5,7 +5,10 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use futures::future::{Either, select};
@@ -18,10 +21,15 @@ use super::{Environment, transfer_time::BusyTimer};
 
 /// Stands for no limit.
 pub(super) const MAX_LIMIT: usize = 1 << 24;
-/// Shedding starts when an operation has waited too long, and ends this long after the last refusal.
+/// Shedding starts when an operation has used half its timeout, and waits in a queue that does not shrink. It ends
+/// this long after the last refusal.
 const SHEDDING_DURATION_US: u64 = 2_000_000;
 const MAX_POLL_INTERVAL_US: u64 = 500_000;
 const MIN_POLLS_PER_WAIT: u64 = 5;
+/// The operations of callers with a fixed concurrency vary by less than this fraction.
+const GROWTH_DIVISOR: usize = 16;
+/// A window that an outage has closed opens within this time.
+const MIN_TREND_DURATION_US: u64 = 1_000_000;
 
 pub(super) struct Window {
     permits: Semaphore,
@@ -29,10 +37,11 @@ pub(super) struct Window {
     /// The held permits beyond the limit. They are not reissued.
     excess_count: AtomicUsize,
     waiting_count: AtomicUsize,
+    /// The operations that wait or are in flight, here and in the windows that share the count.
+    operation_count: Arc<AtomicUsize>,
     /// Until this time, the queue is limited to one window.
     shedding_until: AtomicU64,
     succeeded_at: AtomicU64,
-    shedding_suspended_until: AtomicU64,
 }
 
 /// Counts as one operation in flight until it is dropped.
@@ -47,21 +56,24 @@ pub(super) enum WaitError {
 }
 
 /// Counts as one waiting operation until it is dropped.
-struct Waiter<'a>(&'a AtomicUsize);
+struct Waiter<'a>(&'a Window);
+
+#[derive(Clone, Copy)]
+struct Backlog {
+    time: Timestamp,
+    waiting_count: usize,
+    operation_count: usize,
+}
 
 impl Window {
     pub fn new(limit: usize) -> Self {
+        Self::with_operation_count(limit, Arc::default())
+    }
+
+    pub fn with_operation_count(limit: usize, operation_count: Arc<AtomicUsize>) -> Self {
         let (excess_count, waiting_count, shedding_until, succeeded_at) = Default::default();
         let (permits, limit) = (Semaphore::new(limit), Mutex::new(limit));
-        Self {
-            permits,
-            limit,
-            excess_count,
-            waiting_count,
-            shedding_until,
-            succeeded_at,
-            shedding_suspended_until: 0.into(),
-        }
+        Self { permits, limit, excess_count, waiting_count, operation_count, shedding_until, succeeded_at }
     }
 
     pub fn try_acquire_permit(&self) -> Option<Permit<'_>> {
@@ -69,10 +81,11 @@ impl Window {
     }
 
     /// While the operation waits, `is_cancelled` is called at least every [`MAX_POLL_INTERVAL_US`], and uploads
-    /// in progress postpone `deadline`.
+    /// in progress postpone `deadline`. `timeout_us` is the whole operation's.
     pub async fn acquire_permit(
         &self,
         environment: &impl Environment,
+        timeout_us: u64,
         deadline: &mut Timestamp,
         is_cancelled: impl Fn(Timestamp) -> bool,
     ) -> Result<Permit<'_>, WaitError> {
@@ -83,17 +96,16 @@ impl Window {
         if self.is_shedding(now) && self.waiting_count.load(Relaxed) >= self.get_limit() {
             return Err(self.shed_operation(now));
         }
-        Box::pin(self.wait_for_permit(environment, deadline, is_cancelled)).await
+        Box::pin(self.wait_for_permit(environment, timeout_us, deadline, is_cancelled)).await
     }
 
-    /// Only a window whose operations succeed sheds the waiting ones.
+    /// Only a window whose operations succeed or are redirected sheds the waiting ones.
     pub fn record_success(&self, now: Timestamp) {
         self.succeeded_at.store(now, Relaxed);
     }
 
-    /// The backlog of an outage is no lasting overload, so its operations wait until their deadlines.
-    pub fn suspend_shedding(&self, until: Timestamp) {
-        self.shedding_suspended_until.fetch_max(until, Relaxed);
+    pub fn inherit_shedding(&self, parent: &Self) {
+        self.shedding_until.store(parent.shedding_until.load(Relaxed), Relaxed);
     }
 
     pub fn get_limit(&self) -> usize {
@@ -125,35 +137,46 @@ impl Window {
     async fn wait_for_permit(
         &self,
         environment: &impl Environment,
+        timeout_us: u64,
         deadline: &mut Timestamp,
         is_cancelled: impl Fn(Timestamp) -> bool,
     ) -> Result<Permit<'_>, WaitError> {
         self.waiting_count.fetch_add(1, Relaxed);
-        let _waiter = Waiter(&self.waiting_count);
+        self.operation_count.fetch_add(1, Relaxed);
+        let _waiter = Waiter(self);
         let mut now = environment.get_time();
         let poll_interval =
             deadline.saturating_sub(now).div_ceil(MIN_POLLS_PER_WAIT).min(MAX_POLL_INTERVAL_US);
-        // Under a lasting overload, every operation would otherwise start too late to finish before its deadline.
-        let mut shed_at = now.midpoint(*deadline);
         let mut upload_timer = BusyTimer::start(environment, Direction::Upload);
         let mut acquisition = pin!(self.permits.acquire());
+        let mut baseline = None;
         loop {
             let input =
                 select(&mut acquisition, environment.sleep_until((now + poll_interval).min(*deadline))).await;
             now = environment.get_time();
+            let current = self.read_backlog(now);
+            let is_stalled = now.saturating_sub(self.succeeded_at.load(Relaxed)) > timeout_us / 4;
+            let first = if is_stalled { *baseline.insert(current) } else { *baseline.get_or_insert(current) };
+            // A slow link explains a long queue, but not a growing one.
             let upload_time = upload_timer.take_busy_time();
-            (*deadline, shed_at) = (deadline.saturating_add(upload_time), shed_at + upload_time);
+            if current.operation_count <= first.operation_count + first.operation_count / GROWTH_DIVISOR {
+                *deadline = deadline.saturating_add(upload_time);
+            }
+            // The backlog of a stall or an outage shrinks once operations succeed again.
+            let is_overloaded =
+                now >= first.time + MIN_TREND_DURATION_US && current.waiting_count >= first.waiting_count;
             match input {
                 _ if now >= *deadline => return Err(WaitError::Deadline),
                 _ if is_cancelled(now) => return Err(WaitError::Cancelled),
                 Either::Left((permit, _)) => {
                     return Ok(self.adopt_permit(permit.expect("the semaphore is never closed")));
                 }
-                _ if self.succeeded_at.load(Relaxed) > shed_at && self.may_shed(now) => {
+                // Every operation would otherwise start too late to finish before its deadline.
+                _ if is_overloaded && *deadline - now < timeout_us / 2 => {
                     return Err(self.shed_operation(now));
                 }
                 // The backlog from before the shedding would otherwise outlast the overload.
-                _ if self.is_shedding(now) && self.waiting_count.load(Relaxed) > 2 * self.get_limit() => {
+                _ if self.is_shedding(now) && current.waiting_count > 2 * self.get_limit() => {
                     return Err(self.shed_operation(now));
                 }
                 _ => {}
@@ -161,12 +184,14 @@ impl Window {
         }
     }
 
-    fn is_shedding(&self, now: Timestamp) -> bool {
-        now < self.shedding_until.load(Relaxed) && self.may_shed(now)
+    fn read_backlog(&self, time: Timestamp) -> Backlog {
+        let [waiting_count, operation_count] =
+            [&self.waiting_count, &*self.operation_count].map(|count| count.load(Relaxed));
+        Backlog { time, waiting_count, operation_count }
     }
 
-    fn may_shed(&self, now: Timestamp) -> bool {
-        now >= self.shedding_suspended_until.load(Relaxed)
+    fn is_shedding(&self, now: Timestamp) -> bool {
+        now < self.shedding_until.load(Relaxed)
     }
 
     fn shed_operation(&self, now: Timestamp) -> WaitError {
@@ -176,12 +201,14 @@ impl Window {
 
     fn adopt_permit(&self, permit: SemaphorePermit) -> Permit<'_> {
         permit.forget();
+        self.operation_count.fetch_add(1, Relaxed);
         Permit(self)
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
+        self.0.operation_count.fetch_sub(1, Relaxed);
         if self.0.excess_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_err() {
             self.0.permits.add_permits(1);
         }
@@ -190,7 +217,8 @@ impl Drop for Permit<'_> {
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        self.0.waiting_count.fetch_sub(1, Relaxed);
+        self.0.operation_count.fetch_sub(1, Relaxed);
     }
 }
 
@@ -207,7 +235,7 @@ mod tests {
         let mut permits = Vec::from_iter(std::iter::from_fn(|| window.try_acquire_permit()));
         window.update_limit(|_, in_flight_count| in_flight_count / 2);
         let mut deadline = 1000;
-        let mut waiting = Box::pin(window.acquire_permit(&environment, &mut deadline, |_| false));
+        let mut waiting = Box::pin(window.acquire_permit(&environment, 1000, &mut deadline, |_| false));
         permits.truncate(50);
         assert!((&mut waiting).now_or_never().is_none());
         permits.pop();

@@ -1,7 +1,7 @@
 //! Congestion control for the small writes of one process to one replica group, which share a writer and five replicas.
 //!
 //! Refusing a small write costs a node nearly as much as saving it, so the excess must never leave the client. There is
-//! no limit until a write is late, which it is after half of the target latency. Each round trip then scales the limit by the target over the
+//! no limit until a write is late, which it is after the base latency. Each round trip then scales the limit by the target over the
 //! latency and adds the lowest limit, so the busy clients of a saturated machine get equal rates (journal/overload.md).
 
 use std::{
@@ -26,6 +26,8 @@ use crate::Error;
 /// The groups of one process divide this lowest limit among themselves, within the following bounds.
 const PROCESS_MIN_LIMIT: usize = 32;
 const MIN_LIMITS: RangeInclusive<usize> = 2..=16;
+/// A latency that raises the [`BaseLatency`] takes the limit below this multiple of the lowest one.
+const LOW_LIMIT_FACTOR: f64 = 4.0;
 /// The limit with which the backlog of an outage starts.
 const MIN_LIMIT_AFTER_OUTAGE: f64 = 32.0;
 /// The target latency is twice the [`BaseLatency`], up to this.
@@ -47,6 +49,7 @@ pub(super) struct WriteWindow {
 #[derive(Default)]
 pub(super) struct WriteWindows {
     by_group_id: HashMap<u64, Arc<WriteWindow>>,
+    write_count: Arc<AtomicUsize>,
     group_count: Arc<AtomicUsize>,
 }
 
@@ -70,35 +73,49 @@ pub(super) struct WritePermit<'a> {
     window: &'a WriteWindow,
     sent_at: Timestamp,
     is_timed: bool,
+    /// Whether it was sent at a limit so low that this process adds little to any queue.
+    has_low_limit: bool,
     _permit: Permit<'a>,
 }
 
 impl WriteWindows {
-    pub fn get_or_create(&mut self, group_id: u64) -> Arc<WriteWindow> {
+    /// A new window continues that of the `parent` group, which has divided and still has the same members. It would
+    /// otherwise send its shards' whole backlog at once, and take the resulting latency for that of slow disks.
+    pub fn get_or_create(&mut self, group_id: u64, parent: Option<&WriteWindow>) -> Arc<WriteWindow> {
         let create_window = || {
             self.group_count.fetch_add(1, Relaxed);
-            Arc::new(WriteWindow::new(self.group_count.clone()))
+            let window = WriteWindow::new(self.group_count.clone(), self.write_count.clone());
+            parent.inspect(|parent| window.inherit_state(parent));
+            Arc::new(window)
         };
         self.by_group_id.entry(group_id).or_insert_with(create_window).clone()
     }
 }
 
 impl WriteWindow {
-    fn new(group_count: Arc<AtomicUsize>) -> Self {
+    fn new(group_count: Arc<AtomicUsize>, write_count: Arc<AtomicUsize>) -> Self {
         let (limit, base_latency) = (MAX_LIMIT as f64, BaseLatency::default());
         let state = State { limit, base_latency, timed_write: None, late_at: 0, has_timeout: false }.into();
         Self {
-            window: Window::new(MAX_LIMIT),
+            window: Window::with_operation_count(MAX_LIMIT, write_count),
             searches: Window::new(MAX_SEARCHING_WRITES),
             state,
             group_count,
         }
     }
 
+    fn inherit_state(&self, parent: &Self) {
+        let (parent_state, state) = (parent.state.lock(), &mut *self.state.lock());
+        (state.base_latency, state.late_at) = (parent_state.base_latency, parent_state.late_at);
+        self.set_limit(parent_state.limit, state);
+        self.window.inherit_shedding(parent);
+    }
+
     /// As [`Window::acquire_permit`]. It calls `prepare_wait` if no permit is free.
     pub async fn acquire_permit(
         &self,
         environment: &impl Environment,
+        timeout_us: u64,
         deadline: &mut Timestamp,
         prepare_wait: impl FnOnce(),
         is_cancelled: impl Fn(Timestamp) -> bool,
@@ -108,13 +125,14 @@ impl WriteWindow {
             Some(permit) => permit,
             None => {
                 prepare_wait();
-                Box::pin(self.wait_for_permit(environment, deadline, is_cancelled)).await?
+                Box::pin(self.wait_for_permit(environment, timeout_us, deadline, is_cancelled)).await?
             }
         };
-        let (sent_at, timed_write) = (environment.get_time(), &mut self.state.lock().timed_write);
-        let is_timed = timed_write.is_none();
-        timed_write.get_or_insert(TimedWrite { sent_at, is_late: false });
-        Ok(WritePermit { window: self, sent_at, is_timed, _permit: permit })
+        let (sent_at, mut state) = (environment.get_time(), self.state.lock());
+        let is_timed = state.timed_write.is_none();
+        state.timed_write.get_or_insert(TimedWrite { sent_at, is_late: false });
+        let has_low_limit = state.limit <= LOW_LIMIT_FACTOR * self.get_min_limit();
+        Ok(WritePermit { window: self, sent_at, is_timed, has_low_limit, _permit: permit })
     }
 
     pub fn record_save(&self, now: Timestamp) {
@@ -141,12 +159,13 @@ impl WriteWindow {
     async fn wait_for_permit(
         &self,
         environment: &impl Environment,
+        timeout_us: u64,
         deadline: &mut Timestamp,
         is_cancelled: impl Fn(Timestamp) -> bool,
     ) -> Result<Permit<'_>, WaitError> {
         let min_remaining_us = deadline.saturating_sub(environment.get_time()) / 2;
         loop {
-            let permit = self.window.acquire_permit(environment, deadline, &is_cancelled).await?;
+            let permit = self.window.acquire_permit(environment, timeout_us, deadline, &is_cancelled).await?;
             let mut now = environment.get_time();
             if now + min_remaining_us <= *deadline || !self.state.lock().has_timeout {
                 return Ok(permit);
@@ -164,8 +183,8 @@ impl WriteWindow {
 
     fn check_timed_write(&self, now: Timestamp) {
         let state = &mut *self.state.lock();
-        let target_us = state.get_target_latency();
-        if let Some(write) = state.timed_write.as_mut().filter(|write| now > write.sent_at + target_us / 2) {
+        let late_us = state.get_late_latency();
+        if let Some(write) = state.timed_write.as_mut().filter(|write| now > write.sent_at + late_us) {
             state.late_at = now;
             if !std::mem::replace(&mut write.is_late, true) {
                 self.set_limit(state.limit.min(self.count_in_flight() as f64), state);
@@ -189,19 +208,20 @@ impl WriteWindow {
 }
 
 impl WritePermit<'_> {
-    pub fn sent_at(&self) -> Timestamp {
-        self.sent_at
-    }
-
     /// Adjusts the limit to the latency of a write that ends at `now`.
     pub fn record_end<T>(self, now: Timestamp, result: &crate::Result<Option<T>>) {
         let (mut state, latency_us) = (self.window.state.lock(), now.saturating_sub(self.sent_at).max(1));
         state.has_timeout = matches!(result, Err(Error::Unavailable(_) | Error::OutcomeUnknown(_)));
-        if matches!(result, Ok(Some(_))) {
-            state.base_latency.record_latency(now, latency_us);
+        if matches!(result, Ok(None)) {
+            self.window.record_success(now);
+        }
+        if matches!(result, Ok(Some(_)))
+            && state.base_latency.record_latency(now, latency_us, self.has_low_limit)
+        {
+            return self.window.set_limit(MAX_LIMIT as f64, &mut state);
         }
         let target_us = state.get_target_latency();
-        if latency_us > target_us / 2 {
+        if latency_us > state.get_late_latency() {
             state.late_at = now;
             if state.limit == MAX_LIMIT as f64 {
                 self.window.set_limit(self.window.count_in_flight() as f64, &mut state);
@@ -209,12 +229,21 @@ impl WritePermit<'_> {
         }
         let increase =
             (target_us as f64 / latency_us as f64 - 1.0 + self.window.get_min_limit() / state.limit).min(1.0);
-        let increase = if state.has_timeout { -1.0 } else { increase };
+        let increase = match result {
+            _ if state.has_timeout => -1.0,
+            // A write that is routed again may not have passed the queue.
+            Ok(None) => increase.min(0.0),
+            _ => increase,
+        };
         self.window.set_limit(state.limit + increase, &mut state);
     }
 }
 
 impl State {
+    fn get_late_latency(&self) -> u64 {
+        MAX_TARGET_US.min(self.base_latency.get_latency())
+    }
+
     fn get_target_latency(&self) -> u64 {
         MAX_TARGET_US.min(2 * self.base_latency.get_latency())
     }
@@ -253,7 +282,8 @@ mod tests {
     impl Group {
         fn new(group_count: u64) -> Self {
             let mut windows = WriteWindows::default();
-            let window = (0..group_count).map(|id| windows.get_or_create(id)).reduce(|_, last| last).unwrap();
+            let window =
+                (0..group_count).map(|id| windows.get_or_create(id, None)).reduce(|_, last| last).unwrap();
             let group = Self { window, environment: ManualEnvironment::new(1, 1) };
             group.run_round_trip(|_| 100_000);
             group
@@ -263,7 +293,7 @@ mod tests {
             let mut deadline = Timestamp::MAX / 2;
             let acquire_permit = |_| {
                 self.window
-                    .acquire_permit(&self.environment, &mut deadline, || (), |_| false)
+                    .acquire_permit(&self.environment, deadline, &mut deadline, || (), |_| false)
                     .now_or_never()?
                     .ok()
             };
@@ -300,6 +330,22 @@ mod tests {
             assert!(counts[0] == OFFERED_COUNT && counts[2].abs_diff(expected_count) <= 8, "{counts:?}");
             assert_eq!([0; 3].map(|_| group.run_round_trip(|_| 100_000))[2], OFFERED_COUNT);
         }
+    }
+
+    #[test]
+    fn queue_that_drains_slowly_is_not_taken_for_slow_disks() {
+        let group = Group::new(1);
+        let counts = [2_000_000, 1_900_000, 1_800_000, 1_700_000, 1_000_000, 1_000_000]
+            .map(|latency_us| group.run_round_trip(|_| latency_us));
+        assert!(counts[5] < counts[4] + 20, "{counts:?}");
+    }
+
+    #[test]
+    fn divided_group_keeps_the_limit() {
+        let parent = Group::new(1);
+        let counts = [0; 3].map(|_| parent.run_round_trip(|count| 4000 * count));
+        let window = WriteWindows::default().get_or_create(1, Some(&parent.window));
+        assert!(Group { window, ..parent }.acquire_permits().len().abs_diff(counts[2]) <= 8, "{counts:?}");
     }
 
     #[test]

@@ -90,6 +90,39 @@ fn excess_writes_are_refused_at_once_and_take_no_capacity() {
 }
 
 #[test]
+fn stalls_during_an_overload_leave_no_backlog() {
+    let mut pool = FakePool::new();
+    let mut load = OpenLoop::new(&pool);
+    for _ in 0..5 {
+        load.run_steps(11, 0, |request| pool.respond(request));
+        load.run_steps(25, 5, |request| pool.respond(request));
+    }
+    // Without shedding, it would be the 800 writes of a whole timeout.
+    assert!(load.writes.len() < 200, "{} writes wait", load.writes.len());
+}
+
+#[test]
+fn seals_during_an_overload_do_not_postpone_the_shedding() {
+    let mut pool = FakePool::new();
+    let mut load = OpenLoop::new(&pool);
+    let mut refused_count = 0;
+    for split_key in ["z", "y", "x", "w", "v", "u"] {
+        refused_count = load.run_steps(19, 5, |request| pool.respond(request)).refused_at_once;
+        pool.split(split_key);
+    }
+    assert!(refused_count > 200 && load.writes.len() < 200, "{refused_count}, {}", load.writes.len());
+}
+
+#[test]
+fn a_lasting_overload_does_not_lengthen_the_writers_queue() {
+    let mut pool = FakePool::new();
+    let mut load = OpenLoop::new(&pool);
+    load.run_steps(1400, 5, |request| pool.respond(request));
+    // The writer answers 50 a second.
+    assert!(load.unanswered.len() < 75, "{} writes are in flight", load.unanswered.len());
+}
+
+#[test]
 fn writes_to_silent_nodes_share_their_probes_and_their_search_for_a_writer() {
     let mut load = OpenLoop::new(&FakePool::with_lab_size(0, 8));
     let counts = load.run_steps(100, 0, refuse_without_quorum);

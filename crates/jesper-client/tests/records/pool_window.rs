@@ -19,20 +19,22 @@ struct OpenLoop {
     operations: Vec<PendingOperation<Option<bool>>>,
     /// With their send times.
     unanswered: VecDeque<(u64, u64, Request)>,
+    /// In every second, the process does not run for this many steps.
+    paused_step_count: usize,
 }
 
 impl OpenLoop {
     fn new() -> Self {
         let pool = FakePool::new();
         let client = create_client(&pool).with_timeout(Duration::from_secs(2));
-        Self { pool, client, operations: Vec::new(), unanswered: VecDeque::new() }
+        Self { pool, client, operations: Vec::new(), unanswered: VecDeque::new(), paused_step_count: 0 }
     }
 
     /// The pool answers up to `capacity` requests per step. Returns the percentages of answered reads and writes.
     fn run_seconds(&mut self, seconds: usize, capacity: usize, round_trip_us: u64) -> [usize; 2] {
         let (environment, step_count) = (self.client.environment(), seconds * STEPS_PER_SECOND);
         let mut counts = [0; 2];
-        for _ in 0..step_count {
+        for step_index in 0..step_count {
             let now = environment.get_time() + STEP_US;
             environment.set_time(now);
             let write_index = environment.generate_random() as usize % (READS_PER_STEP + 1);
@@ -49,6 +51,9 @@ impl OpenLoop {
                 }));
             }
             self.operations.retain_mut(|operation| {
+                if step_index % STEPS_PER_SECOND < self.paused_step_count {
+                    return true;
+                }
                 let result = operation.poll_result();
                 result.flatten().inspect(|&is_write| counts[usize::from(is_write)] += 1);
                 result.is_none()
@@ -81,5 +86,15 @@ fn a_longer_network_path_does_not_limit_the_rate_for_long() {
     load.run_seconds(1, usize::MAX, 0);
     load.run_seconds(12, usize::MAX, 300_000);
     let percentages = load.run_seconds(1, usize::MAX, 300_000);
+    assert!(percentages.iter().all(|&percentage| percentage >= 100), "{percentages:?}");
+}
+
+#[test]
+fn a_process_that_gets_no_cpu_for_most_of_the_time_refuses_nothing() {
+    let mut load = OpenLoop::new();
+    load.run_seconds(1, usize::MAX, 100_000);
+    load.paused_step_count = 35;
+    load.run_seconds(6, usize::MAX, 100_000);
+    let percentages = load.run_seconds(2, usize::MAX, 100_000);
     assert!(percentages.iter().all(|&percentage| percentage >= 100), "{percentages:?}");
 }

@@ -23,7 +23,7 @@ use crate::{
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     slow_down_writer_machine after create_one_core_machines,
     stall_writer_machine after create_one_core_machines,
-    overload_replicas_with_reads after create_one_core_machines,
+    flood_replicas_with_reads after create_one_core_machines,
     pace_nodes_on_shared_cores after create_shared_machines,
     transfer_large_value_on_slow_link after use_production_store,
     fill_queue_to_slow_replica after use_production_store,
@@ -34,7 +34,7 @@ const LARGE_VALUE_BYTES: usize = 2 << 20;
 /// 2 Mbit/s, at which a large value takes 8 s, against the client's timeout of 3 s.
 const SLOW_BYTES_PER_SECOND: u64 = 250_000;
 
-fn create_one_core_machines(config: &mut Config) {
+pub(super) fn create_one_core_machines(config: &mut Config) {
     use_production_store(config);
     (config.core_count, config.network_latency, config.key_count) = (Some(1), 40 * MILLISECOND, 16);
 }
@@ -79,9 +79,9 @@ fn stall_writer_machine(simulation: &mut Simulation, Roles { writers, .. }: Role
     simulation.finish_run()
 }
 
-/// Another lab sends every replica more than twice the reads that its core can answer. Admission control refuses the
-/// excess with a retry hint, and the owner's calls are still served.
-fn overload_replicas_with_reads(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+/// Another lab ignores its client's windows, and sends every replica more than twice the reads that its core can
+/// answer. Admission control refuses the excess with a retry hint, and the owner's calls are still served.
+fn flood_replicas_with_reads(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     const BURST_COUNT: usize = 200;
     const READS_PER_BURST: usize = 30;
     let key = create_key(simulation.config.key_count);

@@ -94,9 +94,11 @@ impl<E: Environment> Fetch<'_, E> {
             return page_delay.record_latency(latency.saturating_sub(round_trip.unwrap_or(0)));
         }
         let pool_window = &self.exchange.client.view().pool_window;
-        let queueing_delay =
-            health.record_round_trip(self.exchange.now, latency, pool_window.get_reset_time());
-        pool_window.record_delay(self.exchange.now, queueing_delay);
+        let queueing_delay = match self.exchange.has_woken_late {
+            true => latency.saturating_sub(health.round_trip.get_minimum().unwrap_or(latency)),
+            false => health.record_round_trip(self.exchange.now, latency, pool_window.get_reset_time()),
+        };
+        pool_window.record_delay(self.exchange.now, queueing_delay, self.exchange.has_woken_late);
         if self.vote_latency.is_none() {
             self.hedge_delay = Some(self.hedge_delay.unwrap_or(2 * latency).max(latency + latency / 4));
             let late_calls =

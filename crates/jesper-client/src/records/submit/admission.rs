@@ -39,7 +39,7 @@ impl<E: Environment> Submission<'_, E> {
             permit.record_end(self.exchange.now, &result);
         }
         if self.outage.is_some() && result.is_ok() {
-            self.record_end_of_outage();
+            route.write_window.record_end_of_outage();
         }
         if has_value {
             route.write_breaker.record_result(&result);
@@ -49,23 +49,10 @@ impl<E: Environment> Submission<'_, E> {
 
     pub(super) fn record_save(&self, writer: NodeId) {
         let Exchange { client, route, now, .. } = self.exchange;
-        let previous_save_at = route.last_writer.lock().replace((writer, now)).map_or(0, |(_, time)| time);
+        *route.last_writer.lock() = Some((writer, now));
         route.write_window.record_save(now);
-        let Some(permit) = &self.write_permit else { return };
-        client.view().get_health(writer).write_liveness.record_latency(now, now - self.attempted_at);
-        // A stall of the whole group leaves a backlog, as an outage does.
-        if u128::from(now.saturating_sub(previous_save_at.max(permit.sent_at())))
-            > client.timeout().as_micros() / 4
-        {
-            self.record_end_of_outage();
-        }
-    }
-
-    fn record_end_of_outage(&self) {
-        let Exchange { client, route, .. } = self.exchange;
-        route.write_window.record_end_of_outage();
-        for window in [&**route.write_window, &client.view().pool_window.window] {
-            window.suspend_shedding(client.compute_deadline());
+        if self.write_permit.is_some() {
+            client.view().get_health(writer).write_liveness.record_latency(now, now - self.attempted_at);
         }
     }
 
@@ -81,7 +68,10 @@ impl<E: Environment> Submission<'_, E> {
             |_| client.view().is_sealed(&route.shard.id) || has_value && route.write_breaker.is_open();
         // A write that waits for one slow group must not block the operations on the others.
         let release_pool_permit = || self.pool_permit = None;
-        match window.acquire_permit(environment, deadline, release_pool_permit, is_cancelled).await {
+        match window
+            .acquire_permit(environment, client.get_timeout_us(), deadline, release_pool_permit, is_cancelled)
+            .await
+        {
             Ok(permit) => self.write_permit = Some(permit),
             Err(WaitError::Cancelled) => return Ok(false),
             Err(WaitError::Shed) => return Err(self.create_error_with(NodeOutcome::Backlogged)),
