@@ -77,6 +77,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [isolation](isolation.md) | Four ways in which one lab could harm another, and the limit that ends each |
 | [overload](overload.md) | Each lab has a share of every event loop iteration, and clients shed their own excess |
 | [overload-collapse](overload-collapse.md) | Clients' probes and retries kept a saturated lab saturated; one window per replica group ends that |
+| [busy-owner](busy-owner.md) | Seals, index copies and the client's backlog, not the load itself, made the busiest lab fail |
 | [hot-shard](hot-shard.md) | A congestion window per shard ends the collapse of an overloaded writer |
 | [slow-links](slow-links.md) | Timeouts exclude the time in which the link is busy; a get's traffic fell from up to 4.3 times its size to 1.05 |
 | [pool-monitoring](pool-monitoring.md) | Only a repeated survey sees a lost quorum; its interval grows with the pool |
