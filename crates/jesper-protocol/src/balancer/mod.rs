@@ -10,7 +10,7 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::{Descriptor, NodeId, ShardId, Timestamp};
-use rand::seq::IndexedRandom;
+use rand::{Rng, seq::IndexedRandom};
 
 use self::{
     groups::DivisionCauses, read_load::ReadLoad, replica_bytes::ByteBalancer, slow_replicas::SlowReplicas,
@@ -67,6 +67,9 @@ impl Balancer {
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &Gossip, shards: &mut Shards) {
         context.machine.handle_tick(context.now, context.cpu_percent);
         if self.period_started_at == 0 {
+            // Nodes that start together would otherwise divide their groups at once, and select the same machine.
+            let phase = context.rng.random_range(0..BALANCING_PERIOD);
+            self.period_started_at = context.now.saturating_sub(phase).max(1);
             let mut nodes = context.membership.list_lab_nodes(&context.me.node.lab);
             nodes.retain(|node| *node != context.me.node);
             for &node in Vec::from_iter(nodes.choose_multiple(&mut context.rng, INITIAL_PING_COUNT)) {
