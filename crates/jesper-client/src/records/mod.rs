@@ -194,8 +194,11 @@ impl<E: Environment> RecordClient<E> {
     }
 
     pub(crate) fn compute_deadline(&self) -> Timestamp {
-        let timeout = u64::try_from(self.timeout.as_micros()).unwrap_or(u64::MAX);
-        self.environment().get_time().saturating_add(timeout)
+        self.environment().get_time().saturating_add(self.get_timeout_us())
+    }
+
+    fn get_timeout_us(&self) -> u64 {
+        u64::try_from(self.timeout.as_micros()).unwrap_or(u64::MAX)
     }
 }
 

@@ -67,10 +67,6 @@ impl<E: Environment> RecordClient<E> {
         self.acquire_pool_permit(&mut self.compute_deadline()).await
     }
 
-    pub(super) fn get_timeout_us(&self) -> u64 {
-        self.timeout().as_micros().try_into().unwrap_or(u64::MAX)
-    }
-
     pub(super) async fn acquire_pool_permit(&self, deadline: &mut Timestamp) -> Result<Permit<'_>> {
         let pool_window = &self.view().pool_window;
         // Operations that wait for a failed shard yield no samples, and the limit must still rise.

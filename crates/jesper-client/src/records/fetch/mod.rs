@@ -23,6 +23,7 @@ use super::{
     heads::CachedHead,
     health::{NodeHealth, estimate_hedge_delay, find_only_idle_replica, order_replicas},
     view::Route,
+    window::Permit,
 };
 use crate::{Error, NodeOutcome, Result};
 
@@ -43,6 +44,7 @@ impl<E: Environment> RecordClient<E> {
         self.shared.retry_budget.record_operation();
         let mut fetch =
             Fetch::new(Exchange::new(self, route, &request.query.range.start, *deadline), request);
+        fetch.pool_permit = permit;
         let download = request.start_unsized_download(self.environment());
         let result = fetch.run().await;
         if let (Some(download), Ok(Some(page))) = (download, &result) {
@@ -53,7 +55,7 @@ impl<E: Environment> RecordClient<E> {
             download.complete((byte_count * (1 + hedge_count)) as u64);
         }
         *deadline = fetch.exchange.deadline;
-        drop(permit);
+        fetch.pool_permit = None;
         if request.needs_quorum {
             route.read_breaker.record_result(&result);
         }
@@ -86,6 +88,8 @@ struct Fetch<'a, E: Environment> {
     /// A certified head that was not shown to extend the watermark.
     divergent_head: Option<Arc<CachedHead>>,
     outage: Option<OutageGuard>,
+    /// Released in an outage, so that the reads of one shard do not displace those of the others.
+    pool_permit: Option<Permit<'a>>,
     barrier_nonce: Option<BarrierNonce>,
 }
 
@@ -147,6 +151,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
             page: None,
             divergent_head: None,
             outage: None,
+            pool_permit: None,
             barrier_nonce: None,
             exchange,
         }

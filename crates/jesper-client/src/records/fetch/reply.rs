@@ -150,6 +150,7 @@ impl<E: Environment> Fetch<'_, E> {
         if self.request.needs_quorum
             && self.voters.iter().filter(is_down).count() > REPLICA_COUNT + 1 - QUORUM_SIZE
         {
+            self.pool_permit = None;
             self.outage =
                 Some(self.exchange.route.read_breaker.record_failure(self.exchange.now, self.list_answers()));
         }

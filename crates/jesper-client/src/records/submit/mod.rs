@@ -76,7 +76,7 @@ pub(super) struct Submission<'a, E: Environment> {
     outage: Option<OutageGuard>,
     /// Released before a response is verified, because that can need a read with a permit of its own.
     pool_permit: Option<Permit<'a>>,
-    /// Released in an outage, in which the circuit breaker limits the writes.
+    /// Both are released in an outage, in which the circuit breaker limits the writes.
     write_permit: Option<WritePermit<'a>>,
     search_permit: Option<Permit<'a>>,
 }
@@ -339,7 +339,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             (NodeOutcome::Refused(Refusal::Unavailable(_) | Refusal::DiskFull), _)
                 | (NodeOutcome::Unreachable(_), 1..)
         ) {
-            self.write_permit = None;
+            (self.pool_permit, self.write_permit) = (None, None);
             let answers = self.list_answers(NodeOutcome::NoReply);
             self.outage = Some(self.exchange.route.write_breaker.record_failure(self.exchange.now, answers));
         }
