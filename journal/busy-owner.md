@@ -28,7 +28,7 @@ The cause was not the load but the reaction to it:
 | Cause | Evidence | Change |
 |---|---|---|
 | A seal costs the lab about 0.2 s of CPU time, because every node receives, verifies, stores and forwards it. The real run's 3,636 seals cost 0.23 s each | 99 seals in 5 s raised all 26 machines from about 55% to 78% | A division moves the fewest shards. On a busy machine, each of them raises the limit by a quarter |
-| A successor had no update rate for 3 s, so a group seemed idle while its shards kept splitting | A group with four times the limit did not divide for 15 s | Successors inherit the rate |
+| A successor had no update rate for 3 s, so a group seemed idle while its shards kept splitting | A group with four times the limit did not divide for 15 s | Successors inherit the rate, and a group change that a split has overtaken |
 | An index copy held every link of the last 10 minutes, which is 420,000 for the hottest key, in pages of 512 | By reading; it is not separated from the seals' cost | Beyond 16 versions, only the last 10 s |
 | Each new group got a node of its own, with its own ticks, log syncs and packets to each client | Up to four writing nodes per core | One writing node per core |
 | Nodes that started together divided at the same instant, and selected the same machine | Three new groups on one machine, which then moved again | A random phase, and a moved group counts for both machines |

@@ -283,6 +283,7 @@ impl Core {
         let recovery = std::mem::take(&mut parent.recovery);
         let nonces = parent.get_parent_nonces();
         let update_rate = parent.get_update_rate() / successors.len().max(1) as u64;
+        let requested_group = parent.get_requested_group();
         parent.close(context, &moved);
         self.ages.replace_shard(&mut context.ledger, &id, successors);
         context.ledger.derive_successors(&id, &succession.seal.successors);
@@ -305,6 +306,8 @@ impl Core {
             if writer_term.is_some_and(|own| own == term || !is_enforced(Rule::SignerContinuesTerm)) {
                 local.start_writer(context, term);
             }
+            // A split precedes a group change, and a hot shard splits in every period of the balancer.
+            requested_group.into_iter().for_each(|group| local.request_group_change(group));
             self.dirty.insert(shard.id);
             self.shards.insert(shard.id, local);
         }

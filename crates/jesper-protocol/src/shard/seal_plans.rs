@@ -48,6 +48,10 @@ impl LocalShard {
             .ok_or_else(|| Refusal::NotWriter { hint: self.select_writer(context) })
     }
 
+    pub fn get_requested_group(&self) -> Option<ReplicaGroupId> {
+        self.role.as_writer()?.reconfiguration.next_group()
+    }
+
     pub fn request_group_change(&mut self, group: ReplicaGroupId) {
         if let Some(writer) = self.role.as_writer_mut().filter(|_| group != self.shard.descriptor.slot) {
             writer.reconfiguration.request_group(group);
