@@ -67,3 +67,15 @@ A process's first expiry still reads every retained link, and a purge every link
 
 It stays. Each range takes 16 bytes in every later header of its key, so a higher limit only moves the problem, and so does a bitmap. Moving old ranges into a chain of their own would
 end the rule that the latest header alone shows whether a version is removed, on which reads, transfers and proofs rely.
+
+## Thirty minutes of overwrites
+
+`benchmarks/history.py BINARY overwrites --rate 500`, one run each on a machine with a load average of 50 to 200. The ranges are those of the last ten samples, summed over six nodes.
+
+| | Quota, MB | Memory, MB | Disk, MB | Disk per update, fitted from minute 15 |
+|---|---|---|---|---|
+| Before | 111 to 128, ±7% | 145 to 201, -13 to +20% | 874 to 1,063 | 268 bytes |
+| After | **109 to 114, ±2%** | 154 to 190, -8 to +13% | 832 to 952 | 378 bytes |
+
+The quota meets the goal of 5%. **Memory misses it**, mostly by its swings from minute to minute; its growth, fitted from minute 15, is 5% in ten minutes. We did not find their cause.
+**The goal of 300 bytes of disk is not shown**: garbage that waits for compaction varies by more than the run's growth. By the format, only the head hashes stay, at 216 bytes per commit.
