@@ -1,7 +1,7 @@
 //! Scenarios in which three or more replicas are destroyed, so that a shard needs a forced seal.
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{NodeState, list_possible_losses, wire::Request};
+use jesper_types::{NodeState, Term, list_possible_losses, wire::Request};
 
 use super::{Roles, forks::select_target, seals::split_first_shard};
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     retire_three_replicas,
     withhold_witness,
+    promise_later_term_during_forced_seal after set_short_grace_period,
     retire_four_replicas,
     replace_all_replicas_with_owner_offline,
     destroy_every_copy,
@@ -37,6 +38,34 @@ pub fn retire_three_replicas(simulation: &mut Simulation, Roles { writers, repli
     simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
     simulation.require_put()?;
     simulation.retire_nodes(&replicas[2..])?;
+    simulation.require_forced_seal()
+}
+
+/// One of the two remaining replicas promises a later term before it gets the forced seal, and that campaign then ends.
+pub fn promise_later_term_during_forced_seal(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let shard = simulation.list_targets()[0].shard;
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        packet.destination == Endpoint::Node(replicas[0])
+            && matches!(&packet.payload, Payload::Peer(message) if carries_commits(message))
+    }));
+    simulation.retire_nodes(&replicas[2..])?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    let find_seal_term = |simulation: &Simulation| {
+        let head = simulation.get_core(replicas[1])?.ledger().get_shard(&shard)?.last_head()?;
+        head.is_sealed().then_some(head.counter.term)
+    };
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        Ok(find_seal_term(simulation).is_none().then_some("no forced seal is signed"))
+    })?;
+    let number = find_seal_term(simulation).expect("the wait has found it").number + 1;
+    let prepare = ShardMessage::Prepare { term: Term { number, nonce: 0 }, incarnation: 0 };
+    simulation.send_peer_message(writers[1], replicas[0], PeerMessage::Shard(shard, prepare));
+    simulation.run_for(SECOND)?;
+    simulation.heal_network();
+    simulation.require_put()?;
     simulation.require_forced_seal()
 }
 

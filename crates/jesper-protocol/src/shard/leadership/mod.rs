@@ -245,9 +245,12 @@ impl LocalShard {
                 QUORUM_SIZE.. => true,
                 other_count => {
                     let timeout = if other_count >= REPLICA_MAJORITY { MIN_TERM_DURATION } else { 0 };
+                    // A forced seal needs only the remaining replicas, which can be fewer.
+                    let required_count = count_required_promises(self.get_log(context))
+                        .min(self.list_remaining_replicas(context).count());
                     writer.is_stalled(context)
                         && writer.has_waited_for_certificate(context, timeout)
-                        && other_count + 1 >= count_required_promises(self.get_log(context))
+                        && other_count + 1 >= required_count
                 }
             };
         // On slow disks every commit stalls, also the first one of the next term.
