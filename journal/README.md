@@ -130,6 +130,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [client-cost](client-cost.md) | The aim of 100 µs of client CPU time per update was missed; the floor is near 110 µs |
 | [one-owner](one-owner.md) | The stalls that one owner with 30 million records met, and their removal |
 | [outages](outages.md) | With a tenth of the nodes failing, the tail latency came from their restart |
+| [cost-of-an-outage](cost-of-an-outage.md) | Where an outage's seals, terms and packets come from, why tallies were slow after it, and the pauses during growth |
 | [scaling](scaling.md) | Each bottleneck from 60 to 1,000 machines, and its fix |
 | [replica-groups](replica-groups.md) | Shards share their placement and a commit clock, so they share packets, signatures and syncs |
 | [ticks](ticks.md) | A node commits all its shards at one tick, and a busy one has one tick in flight |

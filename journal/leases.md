@@ -74,3 +74,15 @@ only certified that one. Its successors had the same retired replicas, and each 
 The wait now belongs to the node and the set of replicas. `await_leases_once_for_uncertified_split` fails on 4 of 4 seeds if the successors ignore their parent's wait.
 A wait per retired node would also cover other sets. It was not built: a witness states only how many replicas remain, not which, so its answer proves less for another set.
 A successor with other replicas, or with another candidate, therefore still waits again.
+
+## Counting labs
+
+Both majorities counted directory nodes, of which a lab has one to three. In a pool of 3, 3, 1, 1, 1, 1 and 1 nodes, five of the seven labs got no lease, and the simulator excused such runs.
+
+| Option | Result |
+|---|---|
+| Any one directory node answers for its lab | Unsafe: another node of that lab can be the witness, while this one has missed the retirement |
+| A majority of labs, each by a majority of its directory nodes | A third fewer requests, but a lab of two nodes would need both, for the lease or for the seal |
+| **Each lab has one weight, which its directory nodes share** | Chosen. Both are majorities of one sum, so they share a node as before |
+
+The model now has weights, and its mutation `count-nodes` violates it. `restart_without_largest_labs` is that pool. A directory node still asks half of all labs.
