@@ -159,6 +159,9 @@ def build_arguments(program: FilePath | None, options: JobOptions) -> list[str]:
         raise InvalidArgumentError("pass either program or wrap")
     if "labs" in options and options["labs"] is not None:
         options = options | {"labs": ",".join(_list_values(options["labs"]))}
+    for option, separator in [("input", ":"), ("export", "=")]:
+        if isinstance(mapping := options.get(option), Mapping) and any(separator in name for name in mapping):
+            raise InvalidArgumentError(f"a name in {option} contains {separator!r}")
     flags = []
     for name, value in options.items():
         flag = "--" + name.replace("_", "-")
@@ -184,8 +187,6 @@ def report_submission(submission: tuple[str, list[str]]) -> str:
 
 def _list_values(value: object) -> list[str]:
     if isinstance(value, Mapping):
-        if invalid_names := [name for name in value if "=" in name or ":" in name]:
-            raise InvalidArgumentError(f"the name {invalid_names[0]!r} contains '=' or ':'")
         return [f"{name}={_format_value(item)}" for name, item in value.items()]
     if isinstance(value, Iterable) and not isinstance(value, str | bytes):
         return [_format_value(item) for item in value]

@@ -1,7 +1,9 @@
 """Submits Snakemake's jobs, and reports their ends."""
 
 import hashlib
+import math
 import shlex
+import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 from typing import Any
@@ -14,6 +16,7 @@ import jesper
 from snakemake_executor_plugin_jesper._transfer import FileTransfer
 
 STATUS_INTERVAL_SECONDS = 0.5
+QUEUED_NOTICE_SECONDS = 30
 # The command sees its inputs at their relative paths. Only declared outputs are saved, so temporary files and logs
 # with timestamps do not fail the verification.
 TASK_SCRIPT = """\
@@ -44,7 +47,8 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
         except (jesper.JesperError, OSError, ValueError) as error:
             self.report_job_error(SubmittedJobInfo(job), msg=f"{error}\n")
         else:
-            self.report_job_submission(SubmittedJobInfo(job, external_jobid=submitted.id, aux={"job": submitted}))
+            state = {"job": submitted, "notice_time": time.monotonic() + QUEUED_NOTICE_SECONDS}
+            self.report_job_submission(SubmittedJobInfo(job, external_jobid=submitted.id, aux=state))
 
     async def check_active_jobs(self, active_jobs: list[SubmittedJobInfo]) -> AsyncIterator[SubmittedJobInfo]:
         for info in active_jobs:
@@ -102,7 +106,10 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
     def _collect_outputs(self, info: SubmittedJobInfo) -> bool:
         """Returns whether the job has completed and its outputs are downloaded. Raises if it has failed."""
         submitted: jesper.Job = info.aux["job"]
-        if not submitted.get_status().has_ended:
+        if not (status := submitted.get_status()).has_ended:
+            if status.state == "queued" and status.waiting_reason and time.monotonic() > info.aux["notice_time"]:
+                info.aux["notice_time"] = math.inf
+                self.logger.warning(str(status))
             return False
         for path in convert_paths(info.job.log):
             path.parent.mkdir(parents=True, exist_ok=True)

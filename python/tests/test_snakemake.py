@@ -24,13 +24,13 @@ checkpoint split:
 
 rule add:
     input: script="add.sh", part="parts/{name}"
-    output: "sums/{name}.txt"
+    output: "sums/part={name}.txt"
     log: "logs/{name}.log"
     resources: mem_mb=200, runtime=5
     shell: "date +%N > temporary; echo started on $(uname -n) $(date +%N) > {log}; ./{input.script} {input.part} > {output}"
 
 def list_sums(wildcards):
-    return expand("sums/{name}.txt", name=glob_wildcards(checkpoints.split.get().output[0] + "/{name,[a-z]+}").name)
+    return expand("sums/part={name}.txt", name=glob_wildcards(checkpoints.split.get().output[0] + "/{name,[a-z]+}").name)
 
 rule total:
     input: script="add.sh", sums=list_sums

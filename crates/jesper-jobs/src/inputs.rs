@@ -38,8 +38,9 @@ impl FromStr for JobInput {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        match text.split_once('=').filter(|(name, _)| !name.contains(':')) {
-            Some((name, source)) => Ok(Self { name: Some(name.into()), source: source.parse()? }),
+        // A name can contain `=`, and so can a key, but an owner cannot.
+        match text.split(':').next().and_then(|start| start.rfind('=')) {
+            Some(index) => Ok(Self { name: Some(text[..index].into()), source: text[index + 1..].parse()? }),
             None => Ok(Self { name: None, source: text.parse()? }),
         }
     }

@@ -21,7 +21,7 @@ use super::{
         HOME_DIRECTORY, WORKING_DIRECTORY, archive_working_directory, find_result_file, has_open_output_file,
     },
     scratch::SCRATCH_PATHS,
-    seccomp::{create_filter_file, create_tracing_filter_file},
+    seccomp::{create_filter_file, create_scratch_filter_file, create_tracing_filter_file},
     tracer::{TracedProcess, spawn_traced},
 };
 use crate::run_blocking;
@@ -52,11 +52,11 @@ const WRITABLE_PATHS: [&str; 4] = [WORKING_DIRECTORY, HOME_DIRECTORY, "/tmp", "/
 
 const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
     --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev \
-    --add-seccomp-fd 3 --add-seccomp-fd 4";
+    --add-seccomp-fd 3 --add-seccomp-fd 4 --add-seccomp-fd 7";
 /// Waits for the tracer, and opens the filters. Passing descriptors from here would need a fork of the whole node.
 /// The output moves to descriptor 5, because bubblewrap's own processes keep descriptor 1 open.
 const LAUNCH_SCRIPT: &str = r#"read -r pipe || exit; unset PWD; umask 022
-    exec 3<"$0" 4<"$1" 5>&1 >/dev/null 6<"$pipe"; shift; exec "$@""#;
+    exec 3<"$0" 4<"$1" 7<"$2" 5>&1 >/dev/null 6<"$pipe"; shift 2; exec "$@""#;
 /// The sandbox ends with this script. After the program succeeds, the script waits until the node has read the output
 /// to its end, because a child such as `tee` may still write.
 /// The traps keep it from ending at a task's `kill 0`.
@@ -83,8 +83,9 @@ const DEFAULT_VARIABLES: [(&str, &str); 8] = [
 #[derive(Debug)]
 pub struct NativeSandbox {
     bubblewrap_path: PathBuf,
-    /// The denials, then the traced calls of a task without mounted files, and those of a task with them.
-    seccomp_filters: [File; 3],
+    /// The denials, then the traced calls of a task without mounted files, those of a task with them, and the denials
+    /// of a task with a scratch directory.
+    seccomp_filters: [File; 4],
 }
 
 impl NativeSandbox {
@@ -104,7 +105,12 @@ impl NativeSandbox {
             .ok_or("bubblewrap (bwrap) is not on PATH")?;
         let seccomp_filters = create_filter_file()
             .and_then(|first| {
-                Ok([first, create_tracing_filter_file(false)?, create_tracing_filter_file(true)?])
+                Ok([
+                    first,
+                    create_tracing_filter_file(false)?,
+                    create_tracing_filter_file(true)?,
+                    create_scratch_filter_file()?,
+                ])
             })
             .map_err(|error| format!("cannot build the seccomp filter: {error}"))?;
         let sandbox = Self { bubblewrap_path, seccomp_filters };
@@ -191,13 +197,15 @@ impl NativeSandbox {
     fn build_command(&self, invocation: &Invocation) -> Command {
         let memory_bytes = invocation.limits.memory_bytes.to_string();
         let format_path = |filter: &File| format!("/proc/{}/fd/{}", std::process::id(), filter.as_raw_fd());
-        let [denial_filter, listing_filter, status_filter] = &self.seccomp_filters;
+        let [denial_filter, listing_filter, status_filter, scratch_filter] = &self.seccomp_filters;
         let tracing_filter =
             if invocation.mounted_files.0.is_empty() { listing_filter } else { status_filter };
+        // A repeated filter has no effect.
+        let last_filter = if invocation.scratch.is_some() { scratch_filter } else { denial_filter };
         let mut command = Command::new("/bin/sh");
         command
             .args(["-c", LAUNCH_SCRIPT])
-            .args([denial_filter, tracing_filter].map(format_path))
+            .args([denial_filter, tracing_filter, last_filter].map(format_path))
             .arg(&self.bubblewrap_path);
         // Process 1 of the sandbox is a fork of bubblewrap, so it must not inherit the node's variables.
         command.env_clear().args(ISOLATION_ARGUMENTS.split_whitespace());

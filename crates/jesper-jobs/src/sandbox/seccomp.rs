@@ -8,9 +8,7 @@ use seccompiler::{
 
 use super::{file_status::STATUS_CALLS, kernel_memory::BINDING_CALLS, listing::LISTING_CALLS};
 
-const DENIED_SYSCALLS: [i64; 13] = [
-    // Disk space that is taken faster than the node polls it.
-    libc::SYS_fallocate,
+const DENIED_SYSCALLS: [i64; 12] = [
     // Memory that belongs to no process.
     libc::SYS_memfd_create,
     libc::SYS_memfd_secret,
@@ -46,6 +44,14 @@ pub(super) fn create_filter_file() -> Result<File, Box<dyn Error>> {
     // Libraries fall back to another method after ENOSYS.
     let denial = SeccompAction::Errno(libc::ENOSYS as u32);
     write_filter(rules, denial)
+}
+
+/// Returns the filter of a task with a scratch directory, where `fallocate` would take disk space faster than the node
+/// polls it. After this error, `posix_fallocate` writes the blocks instead.
+pub(super) fn create_scratch_filter_file() -> Result<File, Box<dyn Error>> {
+    let rules =
+        [libc::SYS_fallocate, libc::SYS_fallocate | X32_SYSCALL_BIT].map(|number| (number, Vec::new()));
+    write_filter(rules.into(), SeccompAction::Errno(libc::EOPNOTSUPP as u32))
 }
 
 /// Returns a second filter, which stops a task for its tracer whenever it reads a directory or binds a socket,

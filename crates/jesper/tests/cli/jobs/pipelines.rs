@@ -298,6 +298,11 @@ fn tasks_get_their_labs_cores_and_disk_space() {
     pool.submit_command(command, &format!("{flags} --scratch 60M --wait")).assert_failure(1, "--scratch");
     pool.complete_command(command, &format!("{flags} --scratch 100M"));
     assert_eq!(pool.read_text("lab-00:work/0/size"), "41943040\n");
+    let allocate = "fallocate -l 1M /tmp/direct; echo $? > status; fallocate --posix -l 1M /tmp/posix; wc -c < /tmp/posix >> status";
+    for (scratch_size, expected) in [("0", "0\n1048576\n"), ("10M", "1\n1048576\n")] {
+        pool.complete_command(allocate, &format!("{flags} --scratch {scratch_size}"));
+        assert_eq!(pool.read_text("lab-00:work/0/status"), expected);
+    }
     wait_until("the workers have removed the scratch directories", || {
         !walkdir::WalkDir::new(pool.get_path("pool"))
             .into_iter()
