@@ -106,6 +106,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [work-accounting](work-accounting.md) | Directory nodes schedule without a lock, and one receipt key per task counts it once |
 | [sandboxes](sandboxes.md) | WASI and native sandboxes limit a task without privileges |
 | [job-determinism](job-determinism.md) | Directory order, times and modes are equal on every worker, so reruns exclude no honest lab |
+| [pipelines](pipelines.md) | Files are unpacked after the receipt, and a waiting job pins its inputs once; a pipeline takes 1.5 to 1.8 times its local time |
 | [job-defaults](job-defaults.md) | Remaining files fail a task, an environment runs its own programs, and every output is rerun |
 | [task-cost](task-cost.md) | The aim of 1 ms of CPU time per task is out of reach while every lab verifies every receipt |
 
