@@ -33,9 +33,12 @@ client.put(prefix + "last", b"1")
 def collect_items(iterator, interrupts, is_last=lambda item: False):
     """Returns the items of `iterator`, or None if it refuses to continue after an interrupt."""
     items = []
-    sender = subprocess.Popen(["bash", "-c", f"sleep 0.02; kill -INT {os.getpid()}" if interrupts else "true"])
+    # The sender waits for the end of its input, so its signal cannot arrive before the `try`.
+    command = f"read; sleep 0.02; kill -INT {os.getpid()}" if interrupts else "true"
+    sender = subprocess.Popen(["bash", "-c", command], stdin=subprocess.PIPE)
     while True:
         try:
+            sender.stdin.close()
             # The C loop stores each item before a signal handler can run, so this function drops none.
             items.extend(iterator)
             sender.wait()
