@@ -24,6 +24,8 @@ pub const MAX_PAGE_VALUE_BYTES: usize = 2 << 20;
 pub const LARGE_VALUE_BYTES: usize = 32 << 10;
 /// The most successions in one response.
 pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
+/// The same for [`Request::NewRoutes`], which every client of an owner can send at the same time.
+pub const MAX_NEW_ROUTE_SUCCESSIONS: usize = 256;
 /// The longest time for which a replica holds a [`Request::WaitForChange`].
 pub const CHANGE_WAIT_US: u64 = 30_000_000;
 /// Another caller can take a membership lock this long after its last acquisition.

@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::{
     StreamExt,
-    future::{Either, select},
+    future::{Either, select, try_join_all},
     stream::FuturesUnordered,
 };
 use jesper_types::{
     Counter, Evidence, KeyRange, LabId, MembershipUpdate, NodeId, QUORUM_SIZE, Query, Shard, Timestamp,
     list_possible_losses,
     status::NodeStatus,
-    wire::{MAX_ROUTE_SUCCESSIONS, Refusal, Request, Response, ResumePolicy},
+    wire::{MAX_NEW_ROUTE_SUCCESSIONS, MAX_ROUTE_SUCCESSIONS, Refusal, Request, Response, ResumePolicy},
 };
 
 use super::{Consistency, Environment, ReadOptions, RecordClient};
@@ -22,6 +22,8 @@ use crate::{Error, NodeOutcome, NodeOutcomes, Result, Verified, Violation};
 pub(super) const SAMPLED_LAB_COUNT: usize = 6;
 /// After the first answer to a pool-wide question, slower nodes get this much time.
 pub(super) const STRAGGLER_TIMEOUT_US: u64 = 500_000;
+/// A lying node can fill every response, so an update ends with a whole listing after this many.
+const MAX_UPDATE_ROUNDS: usize = 4;
 const OWNER_RETRY_INTERVAL_US: u64 = 100_000;
 /// A node of the owner gets this much time for a split or resumption before the next one is asked.
 const OWNER_REQUEST_TIMEOUT_US: u64 = 3_000_000;
@@ -99,6 +101,33 @@ impl<E: Environment> RecordClient<E> {
             Err(_) => self.list_shards(owner, &KeyRange::full()).await,
             result => result,
         }
+    }
+
+    /// As [`Self::list_shards`] for all keys, for an owner that this client has listed before. If the owner has
+    /// new seals, only those are transferred.
+    pub async fn update_shards(&self, owner: LabId) -> Result<Vec<Arc<Shard>>> {
+        let (nodes, range) = (self.select_route_nodes(owner), KeyRange::full());
+        let list_ids =
+            || self.view().read_directory(|directory| Vec::from_iter(directory.list_shard_ids(&owner)));
+        let mut ids = list_ids();
+        for _ in 0..MAX_UPDATE_ROUNDS {
+            let request_seals = |ids: &[_]| self.call_nodes(nodes.clone(), Request::NewRoutes(ids.to_vec()));
+            let (mut is_valid, mut is_truncated) = (true, false);
+            for response in try_join_all(ids.chunks(MAX_ROUTE_SUCCESSIONS).map(request_seals)).await?.concat()
+            {
+                let Response::Routes(successions) = response else { continue };
+                is_valid &= self.view().add_successions(&successions).is_ok();
+                is_truncated |= successions.len() >= MAX_NEW_ROUTE_SUCCESSIONS;
+            }
+            // Only a whole listing finds a seal that has replaced a known one, or that needs a later membership.
+            if !is_valid || std::mem::replace(&mut ids, list_ids()) == ids {
+                break;
+            }
+            if !is_truncated {
+                return Ok(self.view().read_directory(|directory| directory.list_shards(&owner, &range)));
+            }
+        }
+        self.list_shards_from(&nodes, owner, &range).await
     }
 
     async fn list_shards_from(

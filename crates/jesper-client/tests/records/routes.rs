@@ -58,6 +58,29 @@ fn a_node_that_repeats_one_succession_does_not_end_a_listing() {
     assert_eq!(shard_count, SPLIT_COUNT + 1);
 }
 
+#[test]
+fn an_update_transfers_only_new_seals_and_lists_everything_if_it_gets_none() {
+    const NEW_COUNT: usize = MAX_NEW_ROUTE_SUCCESSIONS + 50;
+    for hides_seals in [false, true] {
+        let mut pool = FakePool::new();
+        let (client, owner, range) = (create_client(&pool), pool.owner(), KeyRange::full());
+        split_shards(&mut pool, [0, 1000].into_iter());
+        run_operation(&client, client.list_shards(owner, &range), |_, request| pool.respond(request))
+            .unwrap();
+        let directory = split_shards(&mut pool, 1..=NEW_COUNT);
+        let mut has_listed = false;
+        let shards = run_operation(&client, client.update_shards(owner), |_, request| {
+            let Request::NewRoutes(ids) = request else {
+                has_listed = true;
+                return Response::Routes(answer_routes(&directory, request));
+            };
+            let seals = ids.iter().flat_map(|id| directory.list_descendants(id, &range, usize::MAX));
+            Response::Routes(seals.take(if hides_seals { 0 } else { MAX_NEW_ROUTE_SUCCESSIONS }).collect())
+        });
+        assert_eq!((shards.unwrap().len(), has_listed), (NEW_COUNT + 3, hides_seals));
+    }
+}
+
 /// Returns how many of 40 shards redirect a client that knew them before they were all split.
 fn count_redirecting_shards(
     mut answer_refresh: impl FnMut(Vec<std::sync::Arc<Succession>>) -> Reaction,

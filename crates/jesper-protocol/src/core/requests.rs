@@ -15,8 +15,6 @@ use crate::{
 
 /// A redirect carries at most this many successions. It is repeated for every request of a client with old routes.
 const MAX_REDIRECT_SUCCESSIONS: usize = 32;
-/// Every client of an owner can ask for its new routes at the same time.
-const MAX_NEW_ROUTE_SUCCESSIONS: usize = 256;
 
 impl Core {
     /// Handles a request from an authenticated caller. Every `token` gets exactly one reply.

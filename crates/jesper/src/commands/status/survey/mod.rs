@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use jesper_client::{RecordClient, Verified};
 use jesper_types::status::{Counters, NodeStatus, ShardRole, ShardStatus};
 use jesper_types::{
-    Evidence, KeyRange, LabId, Member, Membership, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId,
+    Evidence, LabId, Member, Membership, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId,
 };
 use serde::Serialize;
 
@@ -243,7 +243,7 @@ impl Survey {
             }
             tokio::time::sleep(RECHECK_DELAY).await;
             self.shards.retain(|shard| !owners.contains(&shard.descriptor.owner));
-            self.shards.extend(list_shards(client, &owners, self.lab).await?);
+            self.shards.extend(update_shards(client, &owners, self.lab).await?);
             self.shards.sort_by_cached_key(|shard| self.membership.get_lab_name(&shard.descriptor.owner));
             let pending = self.shards.iter().filter(|shard| !reported_ids.contains(&shard.id));
             let nodes = pending
@@ -284,14 +284,12 @@ fn list_replica_nodes(shards: &[Arc<Shard>]) -> impl Iterator<Item = NodeId> {
 }
 
 /// Returns the shards of `owners`, and if `lab` is given, only those that it owns or replicates.
-async fn list_shards(
+async fn update_shards(
     client: &RecordClient,
     owners: &BTreeSet<LabId>,
     lab: Option<LabId>,
 ) -> Result<Vec<Arc<Shard>>> {
-    let range = KeyRange::full();
-    let mut shards =
-        try_join_all(owners.iter().map(|&owner| client.list_shards(owner, &range))).await?.concat();
+    let mut shards = try_join_all(owners.iter().map(|&owner| client.update_shards(owner))).await?.concat();
     shards.retain(|shard| is_surveyed(shard, lab));
     Ok(shards)
 }
