@@ -136,6 +136,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [replica-groups](replica-groups.md) | Shards share their placement and a commit clock, so they share packets, signatures and syncs |
 | [ticks](ticks.md) | A node commits all its shards at one tick, and a busy one has one tick in flight |
 | [deferred-syncs](deferred-syncs.md) | Members near the writer defer their fsync while distant receipts travel: a quarter fewer fsyncs at the same latency |
+| [node-cost](node-cost.md) | Packets and CPU time by cause; profile-guided optimization saves an eighth, and shared votes would save nothing |
 | [range-cost](range-cost.md) | A record cache, and the shortest queue among near replicas, for ranges with values |
 | [one-machine](one-machine.md) | Why replica groups were first slower on one machine, and the fixes |
 | [one-machine-0.1.0](one-machine-0.1.0.md) | The figures of release 0.1.0: 44,000 updates a second, short of the peak of 50,000 |

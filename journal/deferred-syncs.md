@@ -38,3 +38,12 @@ Those are 2.25 of six syncs per tick, or 37%. A node syncs about 18 times a seco
 | After | 0.78 | 0.93 | 6.3 | 128 / 174 |
 
 Iterations hardly fall, because a delay that meets no other sync ends with a timer's wake-up.
+
+| Real processes, fsyncs per update | Before | After |
+|---|---|---|
+| 60 one-core servers at 6,600 updates/s, with short ticks and 2.9 replayed commits per update. Separate runs on other machines, with other changes | 1.93 to 2.19 | 1.50 |
+| Two `benchmarks/wide_area.py` pools at once on a saturated host and one disk, twice | 1.28, 1.39 | 1.18, 1.42 |
+| The same on a less busy host, once. The put p99 was 219 and 215 ms | 1.48 | 1.31 |
+
+The second row had a put p99 of about 400 ms, and 21 or 22 groups before against 22 and 29 after. Slow fsyncs turn the deferral off, as intended, which probably explains that it shows no gain.
+Packets and node CPU time did not change measurably in those three pairs; the saving is mostly the kernel's.
