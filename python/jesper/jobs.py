@@ -72,8 +72,8 @@ class Job(BaseJob):
     def wait(self, *, timeout: float | None = None, on_progress: ProgressCallback | None = None) -> JobStatus:
         """Returns once the job has completed, and raises `JobFailedError` if it ends in another way.
 
-        `on_progress` gets the first status, and each one with more finished tasks. After `timeout` seconds the call
-        raises `TimeoutError`, and the job continues.
+        `on_progress` gets the first status, each one with more finished tasks, and the last one. After `timeout`
+        seconds the call raises `TimeoutError`, and the job continues.
         """
         waiter = _Waiter(timeout, on_progress)
         while not waiter.handle_status(status := waiter.create_operation(self).wait()):
@@ -141,7 +141,7 @@ class _Waiter:
 
     def handle_status(self, status: JobStatus) -> bool:
         """Returns whether the job has completed."""
-        if self._on_progress is not None and status.finished_count != self._finished_count:
+        if self._on_progress is not None and (status.has_ended or status.finished_count != self._finished_count):
             self._on_progress(status)
         self._finished_count = status.finished_count
         if status.has_ended and status.state != "completed":

@@ -1,6 +1,7 @@
 """Jobs from Python."""
 
 import asyncio
+import dataclasses
 import pickle
 import uuid
 from datetime import timedelta
@@ -8,6 +9,7 @@ from datetime import timedelta
 import pytest
 
 import jesper
+from jesper.jobs import _Waiter
 
 
 def test_pipeline_reports_progress_logs_and_results(client, root, tmp_path):
@@ -41,6 +43,15 @@ def test_pipeline_reports_progress_logs_and_results(client, root, tmp_path):
     assert client.get(merge.list_results()[0].stdout_address).value == b"15\n25\n"
     assert client.get_job(scale.id[:12]).id == scale.id
     assert {scale.id, merge.id} <= {status.id for status in client.list_jobs()}
+
+
+def test_progress_ends_with_the_final_status():
+    """A job is still running between its last task and its saved outcome."""
+    running = jesper.JobStatus("0", "fit", "running", 1, 1, 0, 0, 0, None, None, None)
+    completed, reported = dataclasses.replace(running, state="completed"), []
+    waiter = _Waiter(None, reported.append)
+    assert [waiter.handle_status(status) for status in [running, running, completed]] == [False, False, True]
+    assert reported == [running, completed]
 
 
 def test_python_and_the_command_line_build_the_same_job(client, pool, tmp_path):

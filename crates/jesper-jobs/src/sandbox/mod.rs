@@ -105,7 +105,7 @@ pub enum TaskError {
     #[error("compiling the module exceeded the memory limit (--mem)")]
     CompilerMemoryLimit,
     #[error(
-        "the program exited, but an idle background process kept standard output or an output file open, so the output may be incomplete; \
+        "the program exited, but an idle background process kept standard output open, or a file in /output, so the output may be incomplete; \
         `wait` for that process, kill it, or start it as `(COMMAND) >/dev/null 2>&1 &`"
     )]
     BackgroundOutput,

@@ -169,7 +169,10 @@ fn mv_keeps_a_source_that_is_not_copied_or_has_changed() {
         .assert_exit_code(8);
     assert_eq!(pool.list_keys("ls lab-00:raw"), "a");
 
+    // The stopped process must not hold a lock in the state directory that the put uses.
+    pool.run_line("user add bob --lab-dir pool/lab-00").assert_success();
     let mut command = pool.0.build_command(0);
+    command.args(["--config", "pool/lab-00/users/bob/client.toml"]);
     command
         .args(["mv", "lab-00:raw/a", "lab-00:raw/b"])
         .env("JESPER_TEST_PAUSE_POINT", "before-move-deletion");

@@ -231,18 +231,22 @@ fn only_tasks_with_changed_inputs_programs_or_files_run_again() {
 fn next_scheduler_saves_the_files_of_an_accepted_task() {
     let pool = start_pool(|layout| layout.node_counts[0] = 3);
     let open_gate = pool.submit_gate("true", "-a 0");
-    let command = "cat /proc/sys/kernel/random/uuid | tee random; seq 400000 > large";
+    let command = "cat /proc/sys/kernel/random/uuid > random; seq 400000 > large";
     pool.submit_command(command, "-J draw --after gate --verify none --output-prefix lab-00:work/")
         .assert_success();
     // Without the namespace, the scheduler stops between the receipt and the files.
     pool.run_line("namespace delete work").assert_success();
     open_gate();
     let status = pool.wait_for_reason("draw", "does not exist");
-    let log = pool.run_line("job logs draw --json").parse_json()["log"].clone();
+    // On a slow machine, a second scheduler can have saved an archive too.
+    let archive_keys = pool.list_keys("lab-00:_jobs/output/");
+    let archives =
+        String::from_iter(archive_keys.iter().map(|key| pool.read_text(&format!("lab-00:_jobs/{key}"))));
     pool.find_node(status["scheduler"].as_str().unwrap()).unwrap().kill().unwrap();
     pool.run_line("--timeout 60s namespace create work --shared").assert_success();
     pool.run_line("job status draw --wait").assert_success();
-    assert_eq!(pool.read_text("lab-00:work/0/random"), log);
+    let random = pool.read_text("lab-00:work/0/random");
+    assert!(random.len() == 37 && archives.contains(&random), "{random:?} is not from an earlier run");
     assert_eq!(pool.read_text("lab-00:work/0/large").lines().count(), 400_000);
 }
 
