@@ -80,10 +80,10 @@ def run_continuous_load(pool):
 
 
 def sign_activation(pool, path):
-    """The last signature publishes the certificate."""
+    """The last signature publishes the certificate. Its level check skips a node that misses the timeout."""
     CommandClient(pool.directory, 0, NEXT_LEVEL).run_command("pool", "activate", 6, "-o", path)
     for lab in range(1, SPONSOR_COUNT):
-        CommandClient(pool.directory, lab, NEXT_LEVEL).run_command("pool", "sign", path)
+        CommandClient(pool.directory, lab, NEXT_LEVEL).run_command("--timeout=60s", "pool", "sign", path)
 
 
 def test_labs_upgrade_in_turn_and_a_node_returns_until_the_activation(start_pool, tmp_path):

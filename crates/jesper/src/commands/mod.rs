@@ -49,7 +49,7 @@ use crate::context::Context;
 pub enum Command {
     /// Show the five promises on a temporary pool
     Demo(demo::Arguments),
-    /// Create, list and delete namespaces, and set their retention
+    /// Create, list and delete namespaces, set their retention, and share them with one lab
     Namespace(namespace::Arguments),
     /// Save a file or stdin under a key
     Put(put::Arguments),
