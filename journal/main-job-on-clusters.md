@@ -77,3 +77,12 @@ A new process took 481 to 627 ms for a put, and 308 to 401 ms for a get.
    65% CPU is untested.
 5. **Capacity.** At 100,000/s the median server is 90% busy, with 16 packets and 1,800 µs per update. The goal needs about 10 and 900. Reads now cause most packets. Client write batches, which saved 7% in the simulator,
    are not merged.
+
+## The questions for the third run
+
+[Shorter ticks and deferred commits](put-tail.md), [fewer seals for a busy lab](busy-owner.md) and cheaper reads and outages each gained on at most 60 machines. Only the full size has 1,000 groups,
+labs with 3 to 26 machines, and 500 hosts that pause independently. So:
+
+1. Is there now a rate at which all 60 owners meet 250 ms on 3,000 nodes, with machines by load or with the even layout?
+2. Does the outage still refuse puts that have a quorum, and does the pool recover from twice the peak?
+3. What bounds 100,000 updates/s?
