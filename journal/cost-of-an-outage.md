@@ -63,6 +63,9 @@ After the restart, leases, head comparisons and receipt confirmations took about
 A barrier waited for the node's tick, up to 96 ms, and a key that changed meanwhile needs a third round trip. Without that wait, 1,000 reads of one shard caused 146 barriers, against a limit of 120.
 The wait now ends 32 ms after the shard's previous barrier, and only while the writer finds two replicas down. That costs up to 0.5 packets per update in the simulator, because such a barrier shares none with other shards.
 
+About 1% of those reads still took 0.7 to 1 s. The barrier showed a newer change than the page, but the client expected each retry on a dead replica to complete the older page's quorum, and retries on two of them overlap.
+It now requests the newer page without counting on failed replicas. The figures above are from before this fix.
+
 ## Tallies
 
 We did not reproduce the 95 s. By reading, a standby scanned once an hour, so a failover started from the first receipt. Every restarted directory node also recounted from its own cache, a standby's too.

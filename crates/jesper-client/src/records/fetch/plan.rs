@@ -32,10 +32,12 @@ impl<E: Environment> Fetch<'_, E> {
         compute_required_counter(&std::array::from_fn(&get_vote), self.find_signer_index().and_then(get_vote))
     }
 
-    /// Returns the required counter if every expected reply reports no change.
-    fn predict_required_counter(&self) -> Option<Counter> {
+    /// Returns the required counter if every expected reply of the voters that `is_counted` accepts reports no change.
+    fn predict_required_counter(&self, is_counted: impl Fn(usize) -> bool) -> Option<Counter> {
         self.compute_required_counter(|index| {
-            let is_expected = || self.list_expected_calls().any(|purpose| purpose.voter_index == index);
+            let is_expected = || {
+                is_counted(index) && self.list_expected_calls().any(|purpose| purpose.voter_index == index)
+            };
             self.voters[index].vote.or_else(|| is_expected().then(Freshness::default))
         })
     }
@@ -80,8 +82,14 @@ impl<E: Environment> Fetch<'_, E> {
                 self.request_vote(replica_index, CallState::Probe);
             }
         }
+        // Retries on two dead replicas overlap, so one of them would always be expected to make a newer page needless.
+        let is_healthy = |index: usize| {
+            self.voters[index].failure.is_none()
+                && self.get_health(index).get_failure_count() <= SIGNER_RANK_OFFSET
+        };
         if let Some(page) = &self.page
-            && let Some(required) = self.predict_required_counter()
+            && let Some(required) =
+                self.predict_required_counter(is_healthy).or_else(|| self.predict_required_counter(|_| true))
             && required > page.head.head.counter
         {
             self.request_page(required);
@@ -101,7 +109,7 @@ impl<E: Environment> Fetch<'_, E> {
 
     /// More votes are needed for a quorum, or to bypass a newer commit that no replica serves in time.
     fn needs_more_votes(&self) -> bool {
-        let Some(required) = self.predict_required_counter() else { return true };
+        let Some(required) = self.predict_required_counter(|_| true) else { return true };
         let is_stalled = || {
             self.voters.iter().any(|voter| voter.failure.is_some())
                 || self.exchange.calls.iter().any(|call| call.purpose.state == CallState::Overdue)
