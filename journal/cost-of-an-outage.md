@@ -92,3 +92,11 @@ and curve arithmetic had 19% in all. **Nothing was gained.** The task p50 rose f
 | The new writer took learners for ready that had not crossed its term start, and the successor waited 0.4 s for them | 0 of 150 |
 
 A commit that is signed while the `Prepare` is in transit still reaches the replicas too late. They then fetch it after the term start, which costs a round trip.
+
+## On separate machines
+
+One run on 60 servers had all changes except the client's earlier request for a newer page (`docs/reference/scale.md`). Its outage had no seal and no refusal with a quorum, and its tallies took at most 2 s.
+The 25 s after the restart still had 74 seals and 250 terms, against 35 and 103 in a minute before the outage. Their cause was not traced, and 6 of 20 owners missed the p99.
+
+In the second emulated rolling restart, one node used its whole second for the handover, and the shard of the appends then stopped for 1.7 s. The host was saturated.
+The successor had probably not finished copying that shard's index; the trace to confirm it is missing.
