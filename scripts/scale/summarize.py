@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from costs import Interval, Json, compute_costs, compute_cpu_percent, count_refusals
-from time_use import print_finish_times, print_owners, print_time_use
+from time_use import print_clients, print_finish_times, print_owners, print_time_use
 
 TARGET_P99_US = 250_000
 WINDOW_SECONDS = 20
@@ -59,6 +59,7 @@ def main() -> None:
             print_time_use(intervals)
         if seconds and update_counts:
             print_owners(report, intervals)
+            print_clients(load_reports_by_host(arguments.directory, sample["phase"]), intervals)
     if arguments.brief and rows:
         print_table(rows)
     print_outages(arguments.directory, machines[0])
@@ -172,6 +173,14 @@ def find_latency_at_rank(distributions: list[Json], rank: float) -> int:
 
 def load_results(directory: Path, name: str) -> list[Any]:
     return [json.loads(lzma.decompress(path.read_bytes())) for path in directory.rglob(f"{name}.json.xz")]
+
+
+def load_reports_by_host(directory: Path, phase: str) -> dict[str, Json]:
+    return {
+        samples[0]["host"]: load_results(path.parent, f"report-{phase}")[0]
+        for path in directory.rglob(f"report-{phase}.json.xz")
+        for samples in load_results(path.parent, "samples")
+    }
 
 
 def merge_reports(parts: list[Json]) -> Json:

@@ -48,6 +48,15 @@ def print_owners(report: Json, intervals: list[Interval]) -> None:
         )
 
 
+def print_clients(parts: dict[str, Json], intervals: list[Interval]) -> None:
+    """Prints each client machine with its owners' put p99s. `parts` has the reports by host."""
+    print("  client, withheld %, and the put p99 ms of each owner there; most withheld first:")
+    shares = {last["host"]: compute_cpu_shares(first, last)["steal"] for first, last in intervals}
+    for host in sorted(parts.keys() & shares.keys(), key=lambda host: -shares[host]):
+        p99s = (f"{owner}:{updates['p99_us'] // 1000}" for owner, updates in parts[host]["owners"].items())
+        print(f"    {host} {100 * shares[host]:3.0f}", *p99s)
+
+
 def compute_time_shares(intervals: list[Interval]) -> dict[str, float]:
     """The rest of the busy time is that of interrupts, the kernel's threads and other programs, such as tunnels."""
     core_seconds = sum((last["time"] - first["time"]) * last["core_count"] for first, last in intervals)
