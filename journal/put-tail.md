@@ -10,7 +10,7 @@ Emulated machines have no hypervisor that withholds CPU time and no tunnels, and
 1. In which stage, and on which machine, do those owners' puts above 250 ms wait?
 2. What does the length of the tick cost and save there, and do writer moves help or hurt?
 3. With three machines per lab, as the smallest labs of the full pool have, what does each change gain?
-4. Do the gains hold for three minutes against the earlier code, and through an outage?
+4. Do the gains hold against the earlier code on the same machines, through an outage, and with five times the groups?
 
 A [diagnostic build](../experiments/put-trace/README.md) returns each stage's time with the reply, and changes its settings every 20 s, so variants alternate on one running pool.
 A real-time process on each machine recorded when the whole machine paused.
@@ -83,6 +83,30 @@ expected delay. The target's puts then took 6 s, and 1,519 were refused. Near sa
 - Below a delay of 32 ms, a machine gives up one group per 5 s, the time that its load needs to show the change.
 
 Neither rule's gain was measured alone. A handover's slowest put took 260 to 490 ms (median 330) in 100 handovers, so it makes about 0.1 s of one group's puts late. An owner's budget is 1.8 s in three minutes, so we left the handover's two round trips alone.
+
+## Against the earlier code
+
+Three pools of those 20 labs ran in this order on one set of machines, without tracing, once each. The new builds also [defer near members' fsyncs](../docs/internals/writes.md). Each cell is at 6,600 updates/s for 60 s / at 9,000 for 40 s.
+
+| Build | Owners within 250 ms | The worst owner's p99 | Put p50 | Put p99 | Packets | Node CPU µs | Terms |
+|---|---|---|---|---|---|---|---|
+| `50a367f5`, new | 17 / 14 | 307 / 679 | 116 / 122 | 212 / 270 | 15.5 / 14.0 | 2,431 / 2,032 | 138 / 168 |
+| `b0ea7ba8`, old | 12 / 13 | 606 / 364 | 147 / 151 | 282 / 270 | 13.9 / 12.7 | 2,230 / 1,915 | 420 / 145 |
+| `28badc56`, new, with three client machines replaced | 19 / 17 | 479 / 454 | 111 / 119 | 208 / 274 | 15.6 / 14.0 | 2,447 / 2,064 | 103 / 175 |
+
+**No run had all owners within 250 ms for a minute,** and at 9,000/s the p99 did not improve. The median put gained about 30 ms, for 11% more packets and 6 to 10% more node CPU time. Hosts withheld more time during the old build's first minute than during the others.
+
+- In the first run at 6,600/s, all three failing owners had a client machine from which the host withheld over half of the time. One of them also had a second client, and there its p99 was 194 ms instead of 286.
+  Three such machines stayed slow through both runs, so we replaced them. `summarize.py` now prints each client's withheld time beside its owners' p99.
+- In the third run, the second busiest lab failed. Its writers moved six times, four of them to a machine that was 70% busy but lost 20 to 30% to its host. We did not trace whether that machine or the moves caused its late puts.
+- That run ended with 10% of the nodes down, a retry storm and 20 forks. From 5 s after the kill, none of 162,116 puts with a quorum was refused, and the p99 of all puts was 307 ms. From 10 to 25 s after the restart, only 14 owners met 250 ms.
+
+## Many groups
+
+With 600 groups instead of 160, which is 1.7 per node, like 5,000 groups on 3,000 nodes, `28badc56` needed 20 to 28% more packets and 14 to 18% more node CPU time. 16 owners met 250 ms at 4,500 updates/s, and 11 at 6,600, for 30 s each.
+4,500/s then loaded the median machine as 6,600 did with 160 groups, so even disks cost about a third of the rate.
+
+The simulator's [bulk load](../experiments/replica-balance/README.md) still reaches the goal of 1.5 times the mean: 1.46 to 1.48 in three seeds, at the first check below that limit.
 
 ## Wrong guesses
 
