@@ -86,7 +86,7 @@ Neither rule's gain was measured alone. A handover's slowest put took 260 to 490
 
 ## Against the earlier code
 
-Three pools of those 20 labs ran in this order on one set of machines, without tracing, once each. The new builds also [defer near members' fsyncs](../docs/internals/writes.md). Each cell is at 6,600 updates/s for 60 s / at 9,000 for 40 s.
+Three pools of those 20 labs ran in this order on one set of machines, without tracing, once each. The new builds also [defer near members' fsyncs](deferred-syncs.md). Each cell is at 6,600 updates/s for 60 s / at 9,000 for 40 s.
 
 | Build | Owners within 250 ms | The worst owner's p99 | Put p50 | Put p99 | Packets | Node CPU µs | Terms |
 |---|---|---|---|---|---|---|---|
