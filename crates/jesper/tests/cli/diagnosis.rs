@@ -6,7 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use jesper_admin::{DevLayout, DevNode};
+use jesper_client::RecordClient;
+use jesper_types::{ClientConfig, Key, Operation};
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
 use crate::harness::wait_until;
 use crate::status::{ADDRESS, get_status, start_pool_with_value};
@@ -47,8 +50,13 @@ fn status_logs_and_metrics_name_three_replicas_that_stall() {
             })
         });
         let writes = scope.spawn(|| {
+            // `jesper put` first reads its namespace's settings, so a stall would rarely meet a commit.
+            let config = ClientConfig::load(&pool.get_client_config_path(0)).unwrap();
+            let (client, runtime) = (RecordClient::from_config(&config).unwrap(), Runtime::new().unwrap());
             while !checks.is_finished() {
-                pool.run_with_stdin(0, &["put", "-", ADDRESS], b"value").assert_success();
+                let operation = Operation::Put { value: "value".into(), metadata: Vec::new() };
+                let write = client.write(Key::new("raw", "other").unwrap(), operation, Default::default());
+                runtime.block_on(write).unwrap();
             }
             checks.join().unwrap();
         });
