@@ -41,7 +41,7 @@ Iterations hardly fall, because a delay that meets no other sync ends with a tim
 
 | Real processes, fsyncs per update | Before | After |
 |---|---|---|
-| 60 one-core servers at 6,600 updates/s, with short ticks and 2.9 replayed commits per update. Separate runs on other machines, with other changes | 1.93 to 2.19 | 1.50 |
+| 60 one-core servers at 6,600 updates/s, with short ticks and 2.9 replayed commits per update. Separate runs on other machines, with other changes | 1.93 to 2.19 | 1.50 to 1.56 |
 | Two `benchmarks/wide_area.py` pools at once on a saturated host and one disk, twice | 1.28, 1.39 | 1.18, 1.42 |
 | The same on a less busy host, once. The put p99 was 219 and 215 ms | 1.48 | 1.31 |
 
