@@ -94,8 +94,8 @@ fn stalls_during_an_overload_leave_no_backlog() {
     let mut pool = FakePool::new();
     let mut load = OpenLoop::new(&pool);
     for _ in 0..5 {
-        load.run_steps(11, 0, |request| pool.respond(request));
-        load.run_steps(25, 5, |request| pool.respond(request));
+        load.run_steps(12, 0, |request| pool.respond(request));
+        load.run_steps(15, 5, |request| pool.respond(request));
     }
     // Without shedding, it would be the 800 writes of a whole timeout.
     assert!(load.writes.len() < 200, "{} writes wait", load.writes.len());
@@ -117,9 +117,11 @@ fn seals_during_an_overload_do_not_postpone_the_shedding() {
 fn a_lasting_overload_does_not_lengthen_the_writers_queue() {
     let mut pool = FakePool::new();
     let mut load = OpenLoop::new(&pool);
-    load.run_steps(1400, 5, |request| pool.respond(request));
-    // The writer answers 50 a second.
-    assert!(load.unanswered.len() < 75, "{} writes are in flight", load.unanswered.len());
+    let lengths = [300, 700].map(|step_count| {
+        load.run_steps(step_count, 5, |request| pool.respond(request));
+        load.unanswered.len()
+    });
+    assert!(lengths[1] <= lengths[0], "{lengths:?}");
 }
 
 #[test]

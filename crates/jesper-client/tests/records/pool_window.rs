@@ -1,6 +1,6 @@
 //! An open loop of reads and writes against a pool whose nodes share one capacity, in virtual time.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use jesper_client::*;
 use jesper_types::wire::Request;
@@ -19,15 +19,15 @@ struct OpenLoop {
     operations: Vec<PendingOperation<Option<bool>>>,
     /// With their send times.
     unanswered: VecDeque<(u64, u64, Request)>,
-    /// In every second, the process does not run for this many steps.
-    paused_step_count: usize,
+    /// The steps of every second in which the process does not run.
+    pauses: Vec<Range<usize>>,
 }
 
 impl OpenLoop {
     fn new() -> Self {
         let pool = FakePool::new();
         let client = create_client(&pool).with_timeout(Duration::from_secs(2));
-        Self { pool, client, operations: Vec::new(), unanswered: VecDeque::new(), paused_step_count: 0 }
+        Self { pool, client, operations: Vec::new(), unanswered: VecDeque::new(), pauses: Vec::new() }
     }
 
     /// The pool answers up to `capacity` requests per step. Returns the percentages of answered reads and writes.
@@ -51,7 +51,7 @@ impl OpenLoop {
                 }));
             }
             self.operations.retain_mut(|operation| {
-                if step_index % STEPS_PER_SECOND < self.paused_step_count {
+                if self.pauses.iter().any(|steps| steps.contains(&(step_index % STEPS_PER_SECOND))) {
                     return true;
                 }
                 let result = operation.poll_result();
@@ -93,7 +93,7 @@ fn a_longer_network_path_does_not_limit_the_rate_for_long() {
 fn a_process_that_gets_no_cpu_for_most_of_the_time_refuses_nothing() {
     let mut load = OpenLoop::new();
     load.run_seconds(1, usize::MAX, 100_000);
-    load.paused_step_count = 35;
+    load.pauses = vec![0..13, 14..27, 28..41];
     load.run_seconds(6, usize::MAX, 100_000);
     let percentages = load.run_seconds(2, usize::MAX, 100_000);
     assert!(percentages.iter().all(|&percentage| percentage >= 100), "{percentages:?}");
