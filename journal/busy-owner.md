@@ -46,6 +46,14 @@ The highest p99 of any 5 s, in ms, after 15 s at 3,000/s. The phase at 6,250/s t
 
 The random phase without the limit for busy machines gave 1,488 at 12,500/s. The fourth row is worse than the first there, because faster divisions all came at once.
 
+The final code also has later changes to ticks, log syncs and moves. Its p99 per 5 s, after each doubling of the load:
+
+| Machines | Updates/s | p99 |
+|---|---|---|
+| 13, with another seed | 12,500 | 220, 374, 224, 213, 187, 177 |
+| 26 | 12,500 | 362, 337, 186, 156, 153, 154 |
+| 26 | 25,000 | 361, 1,003, 273 in the first 15 s, at about 90% CPU |
+
 | Option that lost | Result |
 |---|---|
 | Measure a hot shard early, and divide a group into up to eight at once | 3,386 at 6,250/s: more seals at the worst time |
@@ -73,6 +81,9 @@ The random phase without the limit for busy machines gave 1,488 at 12,500/s. The
 | 1 and 4 | 0 | 4.8 s | 29 s |
 | All | 0 | 442 ms; 368 before the overload | 10 s |
 
+With the lab's client on a core of its own, and 5,300 updates/s offered to a machine that served 1,200 at a median of 233 ms, about 1,800 a second were saved. No other lab had a refusal, and the last one came
+within a second of the overload's end. That run did not find the highest rate that the machine can serve. When the client shared the core, only about 700 a second were saved, against 1,200 with the backlog.
+
 The simulator's overload scenarios had missed these, because they have no splits and no socket that pushes back.
 
 | Option | Verdict |
@@ -84,5 +95,14 @@ The simulator's overload scenarios had missed these, because they have no splits
 
 ## A starved client
 
-A client that is not running takes its own delay for the pool's, and closing its window cannot shorten that. It now sees this in its timers: a vote of an operation that has woken over 50 ms late is set aside.
-If a whole second has only such votes, the process has a queue of its own, and they count. Counting only the votes of busy replicas was not built, because batch jobs keep machines busy.
+A client that is not running takes its own delay for the pool's, and closing its window cannot shorten that. It now sees this in its timers: the vote of an operation that has woken over 50 ms late
+counts only if its delay exceeds 1 s, which a queue in the process itself soon reaches. In virtual time, with pauses of 380 ms in every 500 ms and a round trip of 100 ms:
+
+| Rule | Reads answered |
+|---|---|
+| Every vote counts | 1% |
+| Late votes count after a second without a timely one | 9%. A process that never runs for a whole round trip has no timely vote |
+| Late votes count from 1 s on | 100% |
+
+Shorter pauses, or longer runs between them, closed the window under no rule. The starved clients of the real run may therefore also have lacked the CPU time for their load, which no rule changes.
+Counting only the votes of busy replicas was not built, because batch jobs keep machines busy.

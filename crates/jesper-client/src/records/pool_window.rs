@@ -1,8 +1,6 @@
 //! Congestion control for all operations of one lab in one process.
 //!
 //! The signal is the mean queueing delay of the reads' votes. Reads avoid a slow member, so it raises that only briefly.
-//! Votes that this process has handled late count only if it has been late throughout, because fewer operations shorten
-//! a queue of its own, but not the pauses in which its machine withholds the CPU.
 //! Reads, writes and tasks wait in one queue, so an overloaded pool sheds an equal share of each (journal/overload.md).
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -26,8 +24,11 @@ const MAX_GROWTH_FACTOR: f64 = 1.4;
 const ADDITIVE_INCREASE: usize = 4;
 /// A longer delay counts as this one.
 const MAX_DELAY_US: u64 = 3 * TARGET_DELAY_US;
-/// An interval ends after the first of these times if it has [`MIN_SAMPLE_COUNT`] timely samples. Otherwise it ends after
-/// the second, with its late samples. With too few of those too, it counts as one without delay.
+/// A process that is late by less than this may only lack a CPU at times, which fewer operations would not change.
+/// A queue of its own grows beyond it.
+const MAX_PAUSE_US: u64 = 1_000_000;
+/// An interval ends after the first of these times if it has [`MIN_SAMPLE_COUNT`] samples. Otherwise it ends after the
+/// second, and counts as one without delay.
 const MIN_INTERVAL_US: u64 = 250_000;
 const MAX_INTERVAL_US: u64 = 1_000_000;
 const MIN_SAMPLE_COUNT: u64 = 4;
@@ -46,18 +47,12 @@ pub(super) struct PoolWindow {
 #[derive(Default)]
 struct Interval {
     started_at: Timestamp,
-    timely_samples: Samples,
-    late_samples: Samples,
+    sample_count: u64,
+    total_delay_us: u64,
     /// The number of consecutive congested intervals before this one.
     congested_count: u32,
     /// The number of those since the last vote that had less than half of the target delay.
     uniform_count: u32,
-}
-
-#[derive(Default)]
-struct Samples {
-    count: u64,
-    total_delay_us: u64,
 }
 
 impl<E: Environment> RecordClient<E> {
@@ -94,24 +89,24 @@ impl PoolWindow {
         self.window.record_success(now);
         let mut interval = self.interval.lock();
         self.adjust_limit(&mut interval, now);
+        if is_late && delay_us < MAX_PAUSE_US {
+            return;
+        }
+        interval.sample_count += 1;
         if delay_us < TARGET_DELAY_US / 2 {
             interval.uniform_count = 0;
         }
-        let samples = if is_late { &mut interval.late_samples } else { &mut interval.timely_samples };
-        samples.count += 1;
-        samples.total_delay_us += delay_us.min(MAX_DELAY_US);
+        interval.total_delay_us += delay_us.min(MAX_DELAY_US);
     }
 
     fn adjust_limit(&self, interval: &mut Interval, now: Timestamp) {
-        let (samples, duration) = match interval.timely_samples.count {
-            ..MIN_SAMPLE_COUNT => (&interval.late_samples, MAX_INTERVAL_US),
-            _ => (&interval.timely_samples, MIN_INTERVAL_US),
-        };
+        let duration =
+            if interval.sample_count < MIN_SAMPLE_COUNT { MAX_INTERVAL_US } else { MIN_INTERVAL_US };
         if now < interval.started_at + duration {
             return;
         }
-        let delay_us =
-            if samples.count < MIN_SAMPLE_COUNT { 0 } else { samples.total_delay_us / samples.count };
+        let has_samples = interval.sample_count >= MIN_SAMPLE_COUNT;
+        let delay_us = if has_samples { interval.total_delay_us / interval.sample_count } else { 0 };
         let relative_delay = delay_us as f64 / TARGET_DELAY_US as f64;
         let [congested_count, uniform_count] = [interval.congested_count, interval.uniform_count]
             .map(|count| if relative_delay > 1.0 { count + 1 } else { 0 });

@@ -93,7 +93,7 @@ fn a_longer_network_path_does_not_limit_the_rate_for_long() {
 fn a_process_that_gets_no_cpu_for_most_of_the_time_refuses_nothing() {
     let mut load = OpenLoop::new();
     load.run_seconds(1, usize::MAX, 100_000);
-    load.pauses = vec![0..13, 14..27, 28..41];
+    load.pauses = vec![0..19, 25..44];
     load.run_seconds(6, usize::MAX, 100_000);
     let percentages = load.run_seconds(2, usize::MAX, 100_000);
     assert!(percentages.iter().all(|&percentage| percentage >= 100), "{percentages:?}");
