@@ -34,6 +34,18 @@ while the link was still idle at times. The last row's idle p99 shows that the m
 With unlimited uplinks and the socket buffers of `deploy/60-jesper.conf`, one run of 768 MiB on cores that other work shared gave 44 MB/s for the put, 98 for the get and 165 for the repair.
 The put and the get are far below their goals of 300 and 600. The cause was not isolated: a busy CPU also makes answers late, which shrinks the window.
 
+Later runs on a quiet machine of 32 cores, three each and alternately, with 2 GiB, compared two settings of the window. The second calls an answer late only beyond 30% of the round trip and
+after 60 ms instead of 30, and decreases and grows in smaller steps. Its parts were not measured separately.
+
+| Setting | Put at 1 Gbit/s | The same at a load of about 140, 1 GiB, one run | Unlimited | Small puts' p50 beside an upload | Their p99 of 500 puts: idle; beside it |
+|---|---|---|---|---|---|
+| First | 92, 97, 97 | 37 | 135, 179, 176 | 120, 105, 106 | 303 to 331; 315 to 430 |
+| **Second** | 98, 98, 99 | 70 | 171, 178, 180 | 117, 117, 118 | 307 to 364; 352 to 450 |
+
+The second gains little on a quiet machine and costs small puts about 10 ms, but scheduling delays no longer halve the rate. The idle p99 of 300 ms is unexplained; a warm-up of 2 s did not lower it. At a load of 70, single runs of both gave 50 to 54.
+By calculation, a credit of 60 MiB and a shard's 24 MiB each cap an unlimited put near 250 MB/s; the highest rate over half a second was 227. A get reached 790 for half a second, but takes
+2.5 s to start, and has pauses whose cause is unknown. Discarding its bytes gave 221 to 444, so the output file is not the limit.
+
 In the simulator at 20 Mbit/s, two seeds each, an upload of 24 MiB reached 86% of the link. With one faulty replica it reached these shares of that rate:
 
 | Fault | Rate | Owner's bytes |

@@ -11,8 +11,9 @@ const MIN_BACKOFF: u64 = 2 * SECOND;
 const MAX_BACKOFF: u64 = 3600 * SECOND;
 /// Each success shortens the next backoff by one part in this.
 const FORGIVENESS_DIVISOR: u64 = 8;
-/// An answer is late if its round trip exceeds the peer's lowest by this time.
+/// An answer is late if its round trip exceeds the peer's lowest by this time and by this share.
 const MAX_QUEUE_DELAY: u64 = 15 * MILLISECOND;
+const MAX_QUEUE_DELAY_PERCENT: u64 = 30;
 /// The lowest round trip rises by one part in this of the elapsed time, so that it follows a longer path.
 const DRIFT_DIVISOR: u64 = 1000;
 
@@ -87,7 +88,7 @@ impl Peer {
             self.base_round_trip.map(|(base, sampled_at)| base + (now - sampled_at) / DRIFT_DIVISOR);
         let base = drifted.unwrap_or(round_trip).min(round_trip);
         self.base_round_trip = Some((base, now));
-        round_trip > base + MAX_QUEUE_DELAY
+        round_trip > base + MAX_QUEUE_DELAY.max(base * MAX_QUEUE_DELAY_PERCENT / 100)
     }
 }
 

@@ -21,12 +21,12 @@ const PIECES_PER_WINDOW: usize = 32;
 const BURST_DIVISOR: u64 = 16;
 pub(super) const MAX_DIRECT_BYTES: usize = 256 << 10;
 /// Answers that are late for this time show a queue, and not only jitter.
-const MIN_QUEUE_DURATION: u64 = 30 * MILLISECOND;
+const MIN_QUEUE_DURATION: u64 = 60 * MILLISECOND;
 const MAX_LATENCY: u64 = 1500 * MILLISECOND;
 const INITIAL_LATENCY: u64 = SECOND;
-/// The window doubles per latency until its first decrease. After each decrease it grows by 1/64 per latency, and that
-/// share doubles per latency up to 1/4.
-const GROWTH_SHIFTS: std::ops::Range<u64> = 2..6;
+/// The window doubles per latency until its first decrease. After each decrease it grows by 1/16 in the next latency,
+/// and then by 1/8 per latency.
+const GROWTH_SHIFTS: std::ops::Range<u64> = 3..4;
 /// The link's rate is unknown again after this time without a large value.
 const IDLE_TIMEOUT: u64 = 60 * SECOND;
 
@@ -86,8 +86,8 @@ impl Window {
     pub fn record_answers(&mut self, now: Timestamp, are_late: bool) {
         self.late_since = are_late.then(|| self.late_since.unwrap_or(now));
         if self.late_since.is_some_and(|since| has_elapsed(now, since, MIN_QUEUE_DURATION)) {
-            // The first growth doubles the window, and has overshot by as much.
-            let eighths = if self.decreased_at.is_some() { 7 } else { 5 };
+            // The first growth doubles the window, and has overshot further.
+            let eighths = if self.decreased_at.is_some() { 7 } else { 6 };
             self.decrease_limit(now, (self.limit_bytes / 8 * eighths).max(MIN_YIELDING_BYTES));
         }
     }
