@@ -21,7 +21,7 @@ needs twice the machines, and the hottest key then fills what one of them has le
 
 ## Reproduction
 
-`jesper-sim busy-owner` simulates that lab at its full size, with twice the simulator's CPU times, and 28 to 52% of each machine taken by other work. All figures are from **one seed**.
+`jesper-sim busy-owner` simulates that lab at its full size, with twice the simulator's CPU times, and 28 to 52% of each machine taken by other work. All figures are from **one seed**, and these runs ended before their check of the history.
 With the earlier code it had a p99 of about 200 ms once its shards and groups had stopped changing, also at 12,500/s. For 30 s after each rise of the load it had 0.5 to 1.8 s, **also on 26 machines**.
 The cause was not the load but the reaction to it:
 
@@ -52,7 +52,7 @@ The final code also has later changes to ticks, log syncs and moves. Its p99 per
 |---|---|---|
 | 13, with another seed | 12,500 | 220, 374, 224, 213, 187, 177 |
 | 26 | 12,500 | 362, 337, 186, 156, 153, 154 |
-| 26 | 25,000 | 361, 1,003, 273 in the first 15 s, at about 90% CPU |
+| 26 | 25,000 | 361, 1,003, 273, 463, 551, 302, at about 90% CPU |
 
 | Option that lost | Result |
 |---|---|
