@@ -79,7 +79,7 @@ pub(crate) struct TallyService {
 struct OwnerScans {
     /// The start of the latest finished scan for a request. It is locked during every scan.
     last_requested_start: tokio::sync::Mutex<Option<Instant>>,
-    /// Ends a background scan, so that a requested one can start.
+    /// Ends a background scan, so that a requested one can start or a copy can replace its counts.
     report_requested: Notify,
 }
 
@@ -214,9 +214,10 @@ impl TallyService {
         let copy_counts = async |node| {
             let state: TallyState = call_node(&self.client, node, &request).await.unwrap_or_default();
             for (requester, tally) in state.0 {
-                if let Ok(_guard) = self.get_owner_scans(requester).last_requested_start.try_lock() {
-                    self.scanner.adopt_later_entry(requester, tally);
-                }
+                let scans = self.get_owner_scans(requester);
+                scans.report_requested.notify_waiters();
+                let _guard = scans.last_requested_start.lock().await;
+                self.scanner.adopt_later_entry(requester, tally);
             }
         };
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
