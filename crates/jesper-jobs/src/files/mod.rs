@@ -7,8 +7,8 @@ mod archive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_client::{Address, Client, GetOptions, Metadata, ObjectError, PutOptions};
-use jesper_types::{Hash, JobId, Key, KeyError, Operation, encode};
+use jesper_client::{Address, Client, GetOptions, Metadata, ObjectError, ObjectInfo, PutOptions};
+use jesper_types::{Hash, JobId, Key, KeyError, Operation, encode, wire::Condition};
 
 pub(crate) use self::archive::{ArchivedFile, list_archived_files};
 use crate::{
@@ -125,22 +125,42 @@ impl JobStore {
     }
 
     /// Saves `file`, unless its key already has these contents. Later jobs then keep their inputs' versions.
-    pub async fn save_file(&self, file: &ArchivedFile, output: &Output) -> Result<SavedFile> {
+    ///
+    /// It replaces only a version from before the end of task `index`, so that a stale scheduler overwrites no later
+    /// value. It fails otherwise, also if another scheduler saves the file first.
+    pub async fn save_file(
+        &self,
+        job: JobId,
+        index: u32,
+        file: &ArchivedFile,
+        output: &Output,
+    ) -> Result<SavedFile> {
         let ArchivedFile { name, key, hash, bytes } = file;
-        let version = match self.find_version_with_hash(key, hash).await? {
-            Some(version) => version,
-            None => {
-                let save = self.client.put_stream(key, file.open_reader(output).await?, create_options(hash));
-                Box::pin(save).await?.header.version
+        let size = bytes.end - bytes.start;
+        let describe_file =
+            |version| SavedFile { name: name.clone(), key: key.clone(), version, size, hash: *hash };
+        let latest_version = match self.client.get_info(self.client.lab(), key).await {
+            Ok(info) if self.has_contents(&info, hash).await? => {
+                return Ok(describe_file(info.header.version));
             }
+            Ok(info) => info.header.version,
+            Err(ObjectError::Missing { version, .. }) => version,
+            Err(error) => return Err(error.into()),
         };
-        Ok(SavedFile {
-            name: name.clone(),
-            key: key.clone(),
-            version,
-            size: bytes.end - bytes.start,
-            hash: *hash,
-        })
+        if latest_version > 0 && self.has_task_ended(job, index).await? {
+            return Err(JobError::Unavailable(format!("task {index} has ended on another node")));
+        }
+        jesper_types::test_hooks::reach_pause_point("before-job-file-put");
+        let options = PutOptions { condition: Condition::Version(latest_version), ..create_options(hash) };
+        let saved = Box::pin(self.client.put_stream(key, file.open_reader(output).await?, options)).await?;
+        Ok(describe_file(saved.header.version))
+    }
+
+    /// Returns whether the files of task `index` are saved, or `job` has left the queue.
+    async fn has_task_ended(&self, job: JobId, index: u32) -> Result<bool> {
+        let (files_key, queue_key) = (JobRecord::Files(job, index).to_key(), JobRecord::Queue(job).to_key());
+        let (files, queue) = tokio::try_join!(self.find_info(&files_key), self.find_info(&queue_key))?;
+        Ok(files.is_some() || queue.is_none())
     }
 
     /// Returns `files` with their latest versions, if each of those has the saved contents.
@@ -202,10 +222,14 @@ impl JobStore {
 
     /// Returns the latest version of `key` if it has the contents with `hash`, and all of its chunks.
     async fn find_version_with_hash(&self, key: &Key, hash: &Hash) -> Result<Option<u64>> {
-        match self.find_info(key).await?.filter(|info| has_hash(&info.metadata, hash)) {
-            Some(info) if !self.client.has_lost_chunk(&info).await? => Ok(Some(info.header.version)),
+        match self.find_info(key).await? {
+            Some(info) if self.has_contents(&info, hash).await? => Ok(Some(info.header.version)),
             _ => Ok(None),
         }
+    }
+
+    async fn has_contents(&self, info: &ObjectInfo, hash: &Hash) -> Result<bool> {
+        Ok(has_hash(&info.metadata, hash) && !self.client.has_lost_chunk(info).await?)
     }
 }
 

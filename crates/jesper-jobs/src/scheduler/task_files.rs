@@ -86,7 +86,7 @@ impl JobRun {
         };
         let saves = archived_files.iter().map(|file| async move {
             let _permit = self.file_permits.acquire().await;
-            Box::pin(store.save_file(file, output)).await
+            Box::pin(store.save_file(self.id, index, file, output)).await
         });
         let files = TaskFiles { index, files: try_join_all(saves).await? };
         let fingerprint = store.get_fingerprint_record(&self.spec, self.common_hash, index)?;
