@@ -125,12 +125,13 @@ fn conflict_is_reported_only_if_no_attempt_can_still_apply() {
 fn repeated_uploads_of_a_large_value_do_not_postpone_its_timeout() {
     let mut pool = FakePool::new();
     pool.put("a", "theirs");
-    let (client, mut progress_count) = (create_client(&pool), 0);
+    let (client, mut progress_count, mut writer) = (create_client(&pool), 0, None);
     let options = WriteOptions { condition: Condition::NotLive, is_retry: true, ..WriteOptions::default() };
     let write = client.write(create_key("a"), create_put(&"x".repeat(1 << 20)), options);
     let started_at = client.environment().get_time();
-    let result = run_operation(&client, write, |_, request| match request {
-        Request::Write(_) => Response::Conflict { version: 1 },
+    let result = run_operation(&client, write, |node, request| match request {
+        Request::Write(_) if *writer.get_or_insert(node) == node => Response::Conflict { version: 1 },
+        Request::Write(_) => Response::Refused(Refusal::NotWriter { hint: writer }),
         Request::UploadStatus { .. } => {
             progress_count += 1;
             Response::UploadStatus(UploadStatus { credit_bytes: 1 << 24, progress_count })
