@@ -83,6 +83,9 @@ Both majorities counted directory nodes, of which a lab has one to three. In a p
 |---|---|
 | Any one directory node answers for its lab | Unsafe: another node of that lab can be the witness, while this one has missed the retirement |
 | A majority of labs, each by a majority of its directory nodes | A third fewer requests, but a lab of two nodes would need both, for the lease or for the seal |
-| **Each lab has one weight, which its directory nodes share** | Chosen. Both are majorities of one sum, so they share a node as before |
+| Each lab has one weight, which its directory nodes share | Built and reverted. Both are majorities of one sum, so they share a node as before |
 
-The model now has weights, and its mutation `count-nodes` violates it. `restart_without_largest_labs` is that pool. A directory node still asks half of all labs.
+The weights passed the model, which has no retired directory nodes, but `restart_retired_replicas` then got a stale vote on 3 of 3 seeds. In its pool of 3, 1, 1, 1, 1, 1 and 1 nodes,
+the four retired replicas are four of nine directory nodes but four of seven labs, so they renewed each other's leases. [The bug's first fix](bugs/retired-replicas-serve-stale-value.md) had rejected labs for that reason.
+
+No rule serves both pools: five small labs that restart without the two large ones see the same messages as five retired replicas. A refusal is preferable to a stale value, so both majorities count directory nodes again.

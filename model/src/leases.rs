@@ -14,17 +14,14 @@ const MAX_NODE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// Of each directory node. Those of one lab share a fixed sum.
-    pub weights: &'static [usize],
+    pub directory_node_count: usize,
     pub mutation: Option<Mutation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Mutation {
-    /// A lease needs only half of the weight.
+    /// A lease needs only half of the directory nodes, rounded down.
     AcceptHalf,
-    /// A lease needs most of the directory nodes, whatever their weights.
-    CountNodes,
     /// The wait starts once one directory node knows of the retirement.
     AcceptOneWitness,
     ShortenWait,
@@ -72,13 +69,10 @@ impl Config {
     }
 
     fn compute_duration(&self, state: &State) -> Option<u8> {
-        let mut times = Vec::new();
-        for (index, &weight) in self.weights.iter().enumerate() {
-            let time = if index == 0 { Some(state.now) } else { state.confirmed_at[index] };
-            times.extend(vec![time; if self.has_mutation(Mutation::CountNodes) { 1 } else { weight }]);
-        }
+        let mut times = state.confirmed_at[..self.directory_node_count].to_vec();
+        times[0] = Some(state.now);
         times.sort_unstable_by(|first, second| second.cmp(first));
-        let index = times.len() / 2 - usize::from(self.has_mutation(Mutation::AcceptHalf));
+        let index = self.directory_node_count / 2 - usize::from(self.has_mutation(Mutation::AcceptHalf));
         let duration = (times[index]? + PERIOD).checked_sub(state.now).filter(|duration| *duration > 0)?;
         Some(if self.has_mutation(Mutation::GrantWholePeriod) { PERIOD } else { duration })
     }
@@ -100,8 +94,9 @@ impl Model for Config {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([AdvanceTime, Grant, ReceiveGrant, ReceiveOwnerAnswer, CollectWitnesses]);
-        actions.extend((0..self.weights.len()).map(LearnRetirement));
-        actions.extend((1..self.weights.len()).flat_map(|index| [Answer(index), ReceiveAnswer(index)]));
+        actions.extend((0..self.directory_node_count).map(LearnRetirement));
+        actions
+            .extend((1..self.directory_node_count).flat_map(|index| [Answer(index), ReceiveAnswer(index)]));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -131,10 +126,9 @@ impl Model for Config {
                 next.expires_at = now + PERIOD
             }
             Action::CollectWitnesses if state.witnessed_at.is_none() => {
-                let witnesses = self.weights.iter().zip(state.knows_retirement).filter(|(_, knows)| *knows);
-                let weight: usize = witnesses.map(|(weight, _)| weight).sum();
-                let is_enough = 2 * weight >= self.weights.iter().sum()
-                    || weight > 0 && self.has_mutation(Mutation::AcceptOneWitness);
+                let count = state.knows_retirement.iter().filter(|knows| **knows).count();
+                let is_enough = 2 * count >= self.directory_node_count
+                    || count > 0 && self.has_mutation(Mutation::AcceptOneWitness);
                 next.witnessed_at = Some(is_enough.then_some(now)?);
             }
             _ => return None,

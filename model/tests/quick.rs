@@ -290,12 +290,12 @@ fn lying_replica_blocks_repair_without_writer() {
 #[test]
 fn forced_seal_outlasts_the_lease_of_a_retired_replica() {
     use leases::{Config, Mutation};
-    for weights in [&[1, 1][..], &[1, 1, 1], &[1, 1, 2], &[2, 1, 1]] {
-        let outcome = check_model(Config { weights, mutation: None }, false);
-        assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{weights:?}");
+    for directory_node_count in [2, 3] {
+        let outcome = check_model(Config { directory_node_count, mutation: None }, false);
+        assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{directory_node_count}");
     }
     for &mutation in Mutation::value_variants() {
-        let config = Config { weights: &[1, 1, 2], mutation: Some(mutation) };
+        let config = Config { directory_node_count: 3, mutation: Some(mutation) };
         assert!(check_model(config, true).violation.is_some(), "{config:?} was not detected");
     }
 }

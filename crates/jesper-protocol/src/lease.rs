@@ -1,7 +1,7 @@
 //! The lease with which a replica votes: evidence that no forced seal has yet replaced it as a retired node.
 //!
-//! It lasts for one period after the requests that more than half of the labs answered without knowing of the retirement.
-//! A forced seal waits for longer than that after half of them have learned of it. A lab's directory nodes share its weight.
+//! It lasts for one period after the requests that more than half of the directory nodes answered without knowing of the
+//! retirement. A forced seal waits for longer than that after half of them have learned of it.
 //! Only directory nodes ask other labs. The other nodes get the remaining time from their own lab's directory nodes.
 
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ pub(crate) struct Lease {
     own_lab_requested_at: Timestamp,
     /// The time of the first request since a directory node of the own lab last answered.
     own_lab_silent_since: Option<Timestamp>,
-    /// Per set of replicas: how many of them half of the labs knew to be retired, and when. Shards with the
+    /// Per set of replicas: how many of them half of the directory nodes knew to be retired, and when. Shards with the
     /// same replicas share the wait, or each successor of an uncertified split would repeat it.
     witnessed_retirements: BTreeMap<[Member; REPLICA_COUNT], (usize, Timestamp)>,
     has_warned: bool,
@@ -84,7 +84,7 @@ impl Context {
         self.has_lease() && self.has_elapsed(self.lease.started_at, self.membership.get_lease_period_us())
     }
 
-    /// Call it once half of the labs know of the retired replicas of `descriptor`. None then renews its lease.
+    /// Call it once half of the directory nodes know of the retired replicas of `descriptor`. None then renews its lease.
     pub fn start_lease_wait(&mut self, descriptor: &Descriptor) {
         let retired_count = self.count_retired_replicas(descriptor);
         self.lease.witnessed_retirements.insert(descriptor.replicas, (retired_count, self.now));
@@ -105,7 +105,7 @@ impl Context {
         let is_overdue = !self.has_lease() && self.has_elapsed(self.lease.started_at, URGENT_DURATION);
         if !std::mem::replace(&mut self.lease.has_warned, is_overdue) && is_overdue {
             tracing::warn!(
-                "this node's replicas join no quorums until the directory nodes of more than half of the labs answer"
+                "this node's replicas join no quorums until more than half of the directory nodes answer"
             );
         }
         let renewal_interval = self.membership.get_lease_period_us() / RENEWAL_DIVISOR;
@@ -168,30 +168,22 @@ impl Context {
             Some(exchange) if !exchange.retired_keys.contains(key) => exchange.confirmed_at,
             _ => 0,
         };
-        let weights = self.membership.list_directory_weights();
-        let mut times = Vec::from_iter(weights.map(|(node, weight)| (get_confirmation_time(node), weight)));
-        times.sort_unstable_by_key(|(time, _)| std::cmp::Reverse(*time));
-        let (total_weight, mut confirmed_weight) = (times.iter().map(|(_, weight)| weight).sum(), 0);
-        let majority = times.into_iter().find(|(_, weight)| {
-            confirmed_weight += weight;
-            2 * confirmed_weight > total_weight
-        });
-        majority
-            .filter(|(time, _)| *time > 0)
-            .map_or(0, |(time, _)| time + self.membership.get_lease_period_us())
+        let mut times = Vec::from_iter(self.list_all_directory_nodes().map(get_confirmation_time));
+        times.sort_unstable_by_key(|time| std::cmp::Reverse(*time));
+        let majority_time = times.get(times.len() / 2).filter(|time| **time > 0);
+        majority_time.map_or(0, |time| time + self.membership.get_lease_period_us())
     }
 
-    /// Keeps fresh answers from a majority of the labs, and from one more because of a lying one. It
+    /// Keeps fresh answers from a majority of the directory nodes, and from as many more as one lying lab has. It
     /// prefers the nodes that answered last time, so that it needs no further connections.
     fn request_pool_answers(&mut self, renewal_interval: u64) {
-        let nodes = Vec::from_iter(self.membership.list_directory_weights());
+        let nodes = Vec::from_iter(self.list_all_directory_nodes());
         let (now, me) = (self.now, self.me.node);
         let answer_timeout = self.get_lease_retry_interval();
         let has_fresh_lease = now + (RENEWAL_DIVISOR - 2) * renewal_interval < self.lease.expires_at;
         let retry_interval = if has_fresh_lease { renewal_interval } else { answer_timeout };
-        let total_weight: usize = nodes.iter().map(|(_, weight)| weight).sum();
-        let (mut missing_weight, mut candidates) = (total_weight / 2 + 1 + LAB_DIRECTORY_WEIGHT, Vec::new());
-        for (node, weight) in nodes {
+        let (mut missing_count, mut candidates) = (nodes.len() / 2 + 1 + DIRECTORY_NODE_COUNT, Vec::new());
+        for node in nodes {
             let (requested_at, confirmed_at) = self
                 .lease
                 .directory_nodes
@@ -201,27 +193,23 @@ impl Context {
                 || !self.has_elapsed(confirmed_at, renewal_interval)
                 || !self.has_elapsed(requested_at, answer_timeout)
             {
-                missing_weight = missing_weight.saturating_sub(weight);
+                missing_count = missing_count.saturating_sub(1);
             } else if confirmed_at >= requested_at || self.has_elapsed(requested_at, retry_interval) {
                 let unanswered_at = if confirmed_at < requested_at { requested_at } else { 0 };
                 let distance: [u8; 8] = std::array::from_fn(|index| node.key.0[index] ^ me.key.0[index]);
-                candidates.push((unanswered_at, requested_at == 0, distance, node, weight));
+                candidates.push((unanswered_at, requested_at == 0, distance, node));
             }
         }
-        if missing_weight == 0 {
+        if missing_count == 0 {
             return;
         }
         candidates.sort_unstable();
         // A node that stays cut off returns to the lower rate.
         let is_urgent = !self.has_lease() && !self.has_elapsed(self.lease.started_at, URGENT_DURATION);
         let max_count = if is_urgent { MAX_URGENT_REQUESTS_PER_TICK } else { MAX_RENEWALS_PER_TICK };
-        for (.., node, weight) in candidates.into_iter().take(max_count) {
+        for (.., node) in candidates.into_iter().take(missing_count.min(max_count)) {
             self.lease.directory_nodes.entry(node).or_default().requested_at = now;
             self.send_lease_request(node);
-            if weight >= missing_weight {
-                break;
-            }
-            missing_weight -= weight;
         }
     }
 
@@ -232,5 +220,9 @@ impl Context {
     fn send_lease_request(&mut self, to: NodeId) {
         let id = self.now.wrapping_add(self.lease.id_offset);
         self.send_message(to, PeerMessage::Lease(LeaseMessage::Request { id }));
+    }
+
+    fn list_all_directory_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.membership.list_labs().flat_map(Lab::list_directory_nodes)
     }
 }

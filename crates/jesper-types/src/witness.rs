@@ -5,18 +5,12 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    DIRECTORY_NODE_COUNT, Membership, NodeId, Shard, ShardId, Signable, Signed, Timestamp, Verifier,
-    VerifyError,
-};
+use crate::{Membership, NodeId, Shard, ShardId, Signable, Signed, Timestamp, Verifier, VerifyError};
 
 /// The most time between a seal's first and last witness. A directory node knows no seals just after it starts with an
 /// empty disk, and this keeps an owner from collecting such statements over months.
 pub const MAX_WITNESS_SPREAD_US: u64 = 600_000_000;
 const MIN_WITNESS_COUNT: usize = 3;
-/// Every lab has this weight in the quorums of directory nodes. Any number of its directory nodes divides it.
-pub const LAB_DIRECTORY_WEIGHT: usize = 6;
-const _: () = assert!(DIRECTORY_NODE_COUNT <= 3);
 
 /// A directory node's statement that it knows no seal of `shard`, of whose replicas `remaining_count` are not permanently removed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,15 +26,6 @@ impl Signable for Witness {
 }
 
 impl Membership {
-    /// Returns every directory node with its part of [`LAB_DIRECTORY_WEIGHT`]. A lease needs more than half of the total,
-    /// and the wait before a forced seal half of it, so the two share a node and a small lab counts like a large one.
-    pub fn list_directory_weights(&self) -> impl Iterator<Item = (NodeId, usize)> {
-        self.list_labs().flat_map(|lab| {
-            let node_count = lab.list_directory_nodes().count();
-            lab.list_directory_nodes().map(move |node| (node, LAB_DIRECTORY_WEIGHT / node_count))
-        })
-    }
-
     /// Returns the number of labs that must witness a forced seal. It never rises, so a valid seal stays valid.
     pub fn count_required_witnesses(&self) -> usize {
         (self.list_labs().filter(|lab| lab.is_founder()).count() / 2).max(MIN_WITNESS_COUNT)

@@ -23,8 +23,8 @@ const WITNESS_TIMEOUT: u64 = 3 * SECOND;
 pub(super) struct WitnessSearch<'a> {
     shard: &'a Shard,
     election: &'a Election,
-    /// The other directory nodes with their weights. Empty unless the seal may lose values.
-    directory_nodes: BTreeMap<NodeId, usize>,
+    /// Empty unless the seal may lose values.
+    directory_nodes: BTreeSet<NodeId>,
 }
 
 impl<'a> WitnessSearch<'a> {
@@ -34,12 +34,9 @@ impl<'a> WitnessSearch<'a> {
         election: &'a Election,
         may_have_lost_values: bool,
     ) -> Self {
-        let nodes = context.membership.list_directory_weights().take_while(|_| may_have_lost_values);
-        Self {
-            shard,
-            election,
-            directory_nodes: nodes.filter(|(node, _)| *node != context.me.node).collect(),
-        }
+        let labs = context.membership.list_labs().take_while(|_| may_have_lost_values);
+        let nodes = labs.flat_map(|lab| context.membership.list_directory_nodes(&lab.id));
+        Self { shard, election, directory_nodes: nodes.filter(|node| *node != context.me.node).collect() }
     }
 
     pub fn request_witnesses(&self, context: &mut Context) {
@@ -50,7 +47,7 @@ impl<'a> WitnessSearch<'a> {
             return;
         }
         let median_time = compute_median_time(context, self.election);
-        for node in self.directory_nodes.keys().copied() {
+        for node in self.directory_nodes.iter().copied() {
             if !self.election.witnesses().get(&node).is_some_and(|witness| {
                 is_usable_witness(context, &self.shard.descriptor, witness, median_time)
             }) {
@@ -64,13 +61,13 @@ impl<'a> WitnessSearch<'a> {
     pub fn awaits_witnesses(&self, context: &Context) -> bool {
         let nodes = &self.directory_nodes;
         let silent =
-            Vec::from_iter(nodes.keys().filter(|node| !self.election.witnesses().contains_key(node)));
+            Vec::from_iter(nodes.iter().filter(|node| !self.election.witnesses().contains_key(node)));
         let reachable_labs =
             BTreeSet::from_iter(silent.iter().filter(|node| !context.is_down(node)).map(|node| node.lab));
         // A lab that answers pings but not this request must not block the repair.
         let tolerated_count = usize::from(context.has_elapsed(self.election.started_at(), WITNESS_TIMEOUT));
         !nodes.is_empty()
-            && (!self.has_half_of_labs(|_| true)
+            && (2 * silent.len() > nodes.len()
                 || reachable_labs.len() > tolerated_count
                 || awaits_lease_expiry(context, &self.shard.descriptor)
                 || self.select_witnesses(context).len() < context.membership.count_required_witnesses())
@@ -95,20 +92,17 @@ impl<'a> WitnessSearch<'a> {
             .collect()
     }
 
-    /// Returns whether the witnesses that `is_counted` accepts have half of the weight of the other directory nodes.
-    fn has_half_of_labs(&self, is_counted: impl Fn(&Witness) -> bool) -> bool {
-        let witnesses = self.election.witnesses().iter().filter(|(_, witness)| is_counted(witness));
-        let weight: usize = witnesses.filter_map(|(node, _)| self.directory_nodes.get(node)).sum();
-        2 * weight >= self.directory_nodes.values().sum()
-    }
-
     fn start_lease_wait(&self, context: &mut Context) {
         let descriptor = &self.shard.descriptor;
         if !awaits_lease_expiry(context, descriptor) || context.get_remaining_lease_wait(descriptor).is_some()
         {
             return;
         }
-        if self.has_half_of_labs(|witness| covers_removals(context, descriptor, witness)) {
+        let nodes = &self.directory_nodes;
+        let witnesses = nodes.iter().filter_map(|node| self.election.witnesses().get(node));
+        if 2 * witnesses.filter(|witness| covers_removals(context, descriptor, witness)).count()
+            >= nodes.len()
+        {
             context.start_lease_wait(descriptor);
             let wait_seconds = context.membership.get_lease_wait_us() / SECOND;
             tracing::warn!(shard = ?self.shard.id, wait_seconds, "a forced seal waits for the leases of retired replicas");

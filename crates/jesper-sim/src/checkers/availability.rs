@@ -7,7 +7,7 @@ use std::{
 };
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{KeyRange, NodeId, QUORUM_SIZE, Shard};
+use jesper_types::{KeyRange, Lab, NodeId, QUORUM_SIZE, Shard};
 use rand::{Rng, seq::IteratorRandom};
 
 use super::{CheckResult, Property};
@@ -31,8 +31,29 @@ struct MemberState {
 impl Simulation {
     /// Requires lab 0's writes, and another lab's reads, to succeed with four replicas and one node of lab 0. Only a replica
     /// that cannot verify its log among those may need a fifth member, and only once. In half of the runs, that node
-    /// must then continue with three replicas, although its lab's other nodes return.
+    /// must then continue with three replicas, although its lab's other nodes return. None of that holds
+    /// if the isolated labs have half of the directory nodes, and a lease is missing for that reason.
     pub fn check_minimal_quorums(&mut self) -> CheckResult {
+        match self.require_minimal_quorums() {
+            Err(violation) if violation.property == Property::Convergence && self.prevents_lease() => {
+                self.statistics.increment("runs without a lease");
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Returns whether a connected node has no lease, and reaches at most half of the directory nodes.
+    fn prevents_lease(&self) -> bool {
+        let is_connected = |index: usize| {
+            !self.network.blocked_links.contains(&(Endpoint::Client(0), Endpoint::Node(index)))
+        };
+        let nodes = Vec::from_iter(self.membership.list_labs().flat_map(Lab::list_directory_nodes));
+        2 * nodes.iter().filter(|node| is_connected(self.node_indexes[*node])).count() <= nodes.len()
+            && self.list_cores().any(|(index, core)| is_connected(index) && !core.has_lease())
+    }
+
+    fn require_minimal_quorums(&mut self) -> CheckResult {
         if self.config.threat != Threat::None || self.nodes.iter().any(|node| node.has_lost_data) {
             return Ok(());
         }

@@ -27,7 +27,6 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     await_leases_once_for_uncertified_split after use_long_grace,
     cut_off_shard_from_most_labs after use_twelve_labs,
     renew_leases_through_own_lab after use_large_labs,
-    restart_without_largest_labs after use_uneven_labs,
 ];
 
 fn use_twelve_labs(config: &mut Config) {
@@ -42,22 +41,6 @@ fn use_long_grace(config: &mut Config) {
 
 fn use_large_labs(config: &mut Config) {
     (config.node_counts, config.limits.repair_grace_ms) = (vec![5; 7], 20_000);
-}
-
-fn use_uneven_labs(config: &mut Config) {
-    config.node_counts = vec![3, 3, 1, 1, 1, 1, 1];
-}
-
-/// Two of the seven labs have most of the directory nodes. The other five get their leases without them.
-pub fn restart_without_largest_labs(simulation: &mut Simulation, _: Roles) -> CheckResult {
-    let (large, small): (Vec<_>, Vec<_>) =
-        (0..simulation.nodes.len()).partition(|&index| simulation.nodes[index].lab < 2);
-    large.into_iter().for_each(|index| simulation.crash_node(index, true));
-    small.into_iter().try_for_each(|index| simulation.restart_immediately(index))?;
-    simulation.wait_until(SECOND, 5 * SECOND, |simulation| {
-        Ok(simulation.list_cores().any(|(_, core)| !core.has_lease()).then_some("a node has no lease"))
-    })?;
-    simulation.finish_run()
 }
 
 /// Four replicas keep running in a partition with a node of the owner, which answers them. They are retired meanwhile.
