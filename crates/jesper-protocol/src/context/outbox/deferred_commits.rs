@@ -1,7 +1,7 @@
 //! A writer sends its commits to one busy replica per group in batches. The other four certify them, and the busy machine
 //! wakes, syncs and answers once per batch (journal/put-tail.md). To the replica these are only delayed messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use jesper_types::{Descriptor, NodeId, Timestamp};
 
@@ -27,6 +27,12 @@ struct Batch {
     deadline: Timestamp,
 }
 
+impl Batch {
+    fn prepend_to(self, outputs: &mut VecDeque<Output>, node: NodeId) {
+        self.messages.into_iter().rev().for_each(|message| outputs.push_front(Output::Send(node, message)));
+    }
+}
+
 impl DeferredCommits {
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.batches.values().map(|batch| batch.deadline).min()
@@ -34,12 +40,12 @@ impl DeferredCommits {
 }
 
 impl Outbox {
-    /// Queues the batches that are due or full.
+    /// Queues the batches that are due or full. A batch is older than every queued output to its node, so it precedes them.
     pub fn release_due_batches(&mut self, now: Timestamp) {
         let is_due =
             |_: &NodeId, batch: &mut Batch| batch.deadline <= now || batch.byte_count >= MAX_BATCH_BYTES;
         for (node, batch) in self.deferred.batches.extract_if(.., is_due) {
-            self.outputs.extend(batch.messages.into_iter().map(|message| Output::Send(node, message)));
+            batch.prepend_to(&mut self.outputs, node);
         }
     }
 
@@ -48,9 +54,7 @@ impl Outbox {
         if let Some(&Output::Send(node, _)) = self.outputs.front()
             && let Some(batch) = self.deferred.batches.remove(&node)
         {
-            for message in batch.messages.into_iter().rev() {
-                self.outputs.push_front(Output::Send(node, message));
-            }
+            batch.prepend_to(&mut self.outputs, node);
         }
     }
 
@@ -119,12 +123,15 @@ mod tests {
 
     #[test]
     fn messages_to_one_node_stay_in_order() {
-        let mut outbox = Outbox::default();
-        outbox.defer_message(0, BUSY_NODE, PeerMessage::Ping, 1);
-        outbox.outputs.push_back(Output::Send(OTHER_NODE, PeerMessage::Leaving));
-        assert_eq!(take_messages(&mut outbox, 0), [(OTHER_NODE, false)]);
-        outbox.outputs.push_back(Output::Send(BUSY_NODE, PeerMessage::Leaving));
-        outbox.defer_message(0, BUSY_NODE, PeerMessage::Ping, 1);
-        assert_eq!(take_messages(&mut outbox, 0), [true, false, true].map(|is_ping| (BUSY_NODE, is_ping)));
+        for now in [0, MAX_DEFERRAL] {
+            let mut outbox = Outbox::default();
+            outbox.defer_message(0, BUSY_NODE, PeerMessage::Ping, 1);
+            outbox.outputs.push_back(Output::Send(OTHER_NODE, PeerMessage::Leaving));
+            assert_eq!(take_messages(&mut outbox, 0), [(OTHER_NODE, false)]);
+            outbox.outputs.push_back(Output::Send(BUSY_NODE, PeerMessage::Leaving));
+            outbox.defer_message(now, BUSY_NODE, PeerMessage::Ping, 1);
+            let expected = [true, false, true].map(|is_ping| (BUSY_NODE, is_ping));
+            assert_eq!(take_messages(&mut outbox, now), expected, "now {now}");
+        }
     }
 }
