@@ -26,6 +26,8 @@ An append's manifest has the condition that its base is the latest version. A re
 | An append's new chunks are in no manifest yet | Their part id has a tag. Tagged parts stay while the latest version of `H` has that upload. Otherwise no append can apply |
 | An abandoned append's chunks would then stay | It has an ordinary marker, whose end permits the removal of that one part |
 | A possible loss undoes a later version, after which a remover had purged the chunks | The version number recurs, so the append sends no manifest to a shard with a loss that it did not know before it read its base |
+| A remover still works from a history that a possible loss has undone | A version from before a loss is no base ([bug](bugs/append-inherits-purged-chunks.md)) |
+| Another writer aborts a marker that names the same part | The part id is a hash of the marker's id ([bug](bugs/forged-marker-removes-appended-chunks.md)) |
 | A put is meant to repair a value that lacks a chunk | A quorum must list each inherited chunk. They then pass the same checks for losses as new ones |
 
 With the rule `spare-appends` disabled, `append_during_removals` loses a current version in 16 of 16 seeds.
@@ -51,3 +53,4 @@ Removals now spare single chunks instead of whole parts, because a resumed put o
 ## What remains
 
 A rename, a change inside a file, a restore and Python's puts upload the whole value. An interrupted append starts again.
+An expiry reads the manifest of each retained version of the same upload, one after another. A resumed put keeps its record key, which therefore also decrypts the interrupted put's chunks.

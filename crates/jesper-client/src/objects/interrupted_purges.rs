@@ -7,7 +7,7 @@ use jesper_types::{CHUNKS_NAMESPACE, HistoryRange, Key, RecordHeader};
 
 use super::manifest::ChunkKeys;
 use super::manifest_index::ManifestIndex;
-use super::{Client, ObjectResult};
+use super::{Client, Envelope, ObjectResult};
 
 const MAX_KEYS_IN_FLIGHT: usize = 64;
 
@@ -68,7 +68,11 @@ impl Client {
         // The retained versions matter only if a removed one still has chunks.
         let max_version = latest.removed.last().map_or(1, |range| range.last);
         let window = self.read_history_window(&latest, HistoryRange { min_version: 1, max_version }).await?;
-        let has_chunks = |id| upload_hashes.contains(ChunkKeys::new(&latest.key, id).upload_hash());
+        // The current version has inherited all chunks of the earlier ones with its upload.
+        let current_id = Envelope::from_header(&latest).upload_id.filter(|_| latest.is_live);
+        let has_chunks = |id| {
+            Some(id) != current_id && upload_hashes.contains(ChunkKeys::new(&latest.key, id).upload_hash())
+        };
         if !window.is_stale
             && !ManifestIndex::from_history(&window)
                 .list_removed_uploads()

@@ -57,7 +57,7 @@ pub use value::Object;
 pub use watch::{ChangeBatch, WatchCursor, WatchStart};
 pub use write::{PutOptions, Saved, StagedValue};
 
-use crate::{Environment, RecordClient};
+use crate::RecordClient;
 
 /// The largest value that is stored in its own record instead of in chunks.
 pub const DEFAULT_INLINE_LIMIT: usize = CHUNK_BYTES - 1;
@@ -161,10 +161,6 @@ impl Client {
     /// Returns the lab that owns what this client writes.
     pub fn lab(&self) -> LabId {
         self.records.lab()
-    }
-
-    fn generate_random(&self) -> u64 {
-        self.records.environment().generate_random()
     }
 }
 

@@ -96,7 +96,7 @@ impl Upload {
     /// As [`Self::write_part`], for a part that [`StagedPart::save`] then makes visible to other processes.
     pub async fn stage_part(&self, mut reader: impl AsyncRead + Unpin) -> ObjectResult<StagedPart> {
         let first_chunk = read_chunk(&mut reader).await?;
-        self.stage_chunks(self.client.generate_random(), first_chunk, reader, HashMap::new()).await
+        self.stage_chunks(self.client.generate_part_id(), first_chunk, reader, HashMap::new()).await
     }
 
     /// As [`Self::write_part`], with a `part_id` that no other part of this upload has.
@@ -161,7 +161,7 @@ impl Upload {
         if references.len() <= MAX_MANIFEST_REFERENCES {
             return Ok(references);
         }
-        self.save_index_chunks(self.client.generate_random(), &references, chunks).await
+        self.save_index_chunks(self.client.generate_part_id(), &references, chunks).await
     }
 
     /// Saves `references` in index chunks, which are numbered after the chunks that they list.

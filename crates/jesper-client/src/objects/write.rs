@@ -87,7 +87,7 @@ impl Client {
         }
         let (upload, reusable) =
             self.open_or_resume_upload(key, visibility, options.metadata.clone()).await?;
-        let part = upload.write_chunks(self.generate_random(), value, reader, reusable).await?;
+        let part = upload.write_chunks(self.generate_part_id(), value, reader, reusable).await?;
         Ok(StagedValue::from_parts(upload, vec![part]))
     }
 

@@ -2,10 +2,13 @@
 
 use std::{
     cell::Cell,
+    future::poll_fn,
     sync::{Arc, OnceLock},
+    task::Poll,
     time::Duration,
 };
 
+use futures::{FutureExt, TryFutureExt};
 use jesper_client::{
     Client, Environment, Error, ObjectError, ObjectResult, PutOptions, UncertainUploads, UploadId,
     UploadReport,
@@ -38,6 +41,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     remove_upload_after_marker_loss after set_many_labs,
     abandon_upload_after_marker_loss after set_many_labs,
     commit_append_after_key_loss after set_many_labs,
+    append_during_undone_purge after set_many_labs,
 ];
 
 const OLD_VALUE: &[u8] = b"the old value, which has a chunk";
@@ -207,18 +211,71 @@ pub fn commit_append_after_key_loss(simulation: &mut Simulation, roles: Roles) -
         async move { client.purge(&key).await }
     })?;
     destroy_holders(simulation, roles, &replicas[2..])?;
-    simulation.retry_task(async |client| {
-        let records = client.records();
-        for loss in records.list_possible_losses(&records.list_shards(client.lab(), &KeyRange::full()).await?)
-        {
-            records.accept_loss(loss.get_id()).await?;
-        }
-        Ok(())
-    })?;
+    simulation.accept_all_losses()?;
     let result = simulation.complete_paused_upload(PausedUpload { id: Arc::default(), phase, task })?;
     let is_conflict = matches!(result, Err(ObjectError::Record(Error::Conflict { .. })));
     ensure!(is_conflict, Durability, "expected a conflict; got {result:?}");
     Ok(())
+}
+
+/// An accepted loss undoes a purge that has paused while it listed the chunks. The value is then saved again with a suffix.
+pub fn append_during_undone_purge(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let key = separate_key_from_markers(simulation)?;
+    let (shard, mut replicas) = simulation.locate_replicas(key.as_bytes())?;
+    let (chunk_shard, chunk_replicas) = simulation.locate_replicas(b"_c")?;
+    replicas.sort_by_key(|index| !chunk_replicas.contains(index));
+    simulation.retry_task(|client| {
+        let key = key.clone();
+        async move { client.put(&key, OLD_VALUE).await }
+    })?;
+    simulation.run_for(SECOND)?;
+    simulation.hide_shard(shard, [replicas[0], replicas[1]]);
+    let phase = Arc::new(Mutex::new(Phase::Uploading));
+    let (network_phase, task_phase, purged_key) = (phase.clone(), phase.clone(), key.clone());
+    simulation.network.rewrite = Some(Box::new(move |packet| {
+        if matches!(&packet.payload, Payload::Request(_, Request::Read(read)) if read.shard == chunk_shard) {
+            *network_phase.lock() = Phase::Paused;
+        }
+    }));
+    let task = simulation.spawn_task(async move |client| {
+        let client = remove_timeout(client);
+        let mut purge = client.purge(&purged_key).map_ok(drop).boxed();
+        let poll_until_pause = poll_fn(|context| match *task_phase.lock() {
+            Phase::Uploading => purge.poll_unpin(context).map(Some),
+            _ => Poll::Ready(None),
+        });
+        assert!(poll_until_pause.await.is_none(), "the purge has ended before its pause");
+        pause_upload(&client, &task_phase).await;
+        purge.await
+    })?;
+    simulation.wait_for_pause(&phase)?;
+    simulation.network.rewrite = None;
+    destroy_holders(simulation, roles, &replicas[2..])?;
+    simulation.accept_all_losses()?;
+    // Returns whether the new version has reused the chunks.
+    let append_value = |simulation: &mut Simulation| {
+        simulation.retry_task(|client| {
+            let key = key.clone();
+            async move {
+                let object = client.get(client.lab(), &key).await?;
+                match object.stage_append(NEW_VALUE).await? {
+                    Some(staged) => staged.commit(PutOptions::default()).await.map(|_| true),
+                    None => {
+                        let value = [&object.read_all().await?, NEW_VALUE].concat();
+                        client.put(&key, value).await.map(|_| false)
+                    }
+                }
+            }
+        })
+    };
+    append_value(simulation)?;
+    let result = simulation.complete_paused_upload(PausedUpload { id: Arc::default(), phase, task })?;
+    ensure!(result.is_ok(), Convergence, "the purge has failed: {result:?}");
+    // A lagging replica still serves a purged chunk.
+    simulation.run_for(10 * SECOND)?;
+    simulation.require_value(&key, &[OLD_VALUE, NEW_VALUE].concat())?;
+    ensure!(append_value(simulation)?, Convergence, "a version from after the loss is not reused");
+    simulation.require_value(&key, &[OLD_VALUE, NEW_VALUE, NEW_VALUE].concat())
 }
 
 async fn pause_upload(client: &Client, phase: &Mutex<Phase>) {
@@ -347,6 +404,18 @@ impl Simulation {
                 write.shard = ShardId::default();
             }
         }));
+    }
+
+    fn accept_all_losses(&mut self) -> CheckResult {
+        self.retry_task(async |client| {
+            let records = client.records();
+            for loss in
+                records.list_possible_losses(&records.list_shards(client.lab(), &KeyRange::full()).await?)
+            {
+                records.accept_loss(loss.get_id()).await?;
+            }
+            Ok(())
+        })
     }
 
     fn collect_uploads(&mut self, policy: UncertainUploads) -> CheckResult<UploadReport> {

@@ -24,6 +24,11 @@ async fn list_chunks(client: &Client) -> Vec<RecordHeader> {
     client.list_headers(client.lab(), range, u64::MAX, false).try_collect().await.unwrap()
 }
 
+async fn read_first_marker(client: &Client) -> Vec<u8> {
+    let markers = client.list_headers(client.lab(), Key::get_namespace_range(UPLOADS_NAMESPACE), 1, false);
+    markers.try_collect::<Vec<_>>().await.unwrap().remove(0).metadata
+}
+
 async fn read_version(client: &Client, key: &Key, version: u64) -> Vec<u8> {
     let options = GetOptions { version: Some(version), ..GetOptions::default() };
     client.get_with(client.lab(), key, options).await.unwrap().read_all().await.unwrap().into()
@@ -105,6 +110,28 @@ async fn an_append_applies_only_after_its_base_and_otherwise_leaves_no_chunk() {
 }
 
 #[tokio::test]
+async fn a_forged_marker_with_a_similar_id_removes_no_chunk_of_a_running_append() {
+    let (_pool, client) = start_client().await;
+    let (key, value) = (Key::new("raw", "value").unwrap(), generate_bytes(1, CHUNK_BYTES));
+    client.put(&key, value.clone()).await.unwrap();
+    let staged = client.get(client.lab(), &key).await.unwrap().stage_append(&b"more"[..]).await.unwrap();
+    let mut metadata = read_first_marker(&client).await;
+    metadata[15] ^= 1;
+    let marker_key = Key::new(UPLOADS_NAMESPACE, format!("to/raw/{}", hex::encode(&metadata[..16]))).unwrap();
+    // The layout's tag, upload id and version follow the state, which is `Open` and then `Aborted`.
+    let state_index = metadata.len() - (1 + 16 + 8) - 1;
+    for state in [0, 2] {
+        metadata[state_index] = state;
+        let operation = Operation::Put { value: Default::default(), metadata: metadata.clone() };
+        client.records().write(marker_key.clone(), operation, WriteOptions::default()).await.unwrap();
+    }
+    assert!(client.list_uploads(None).await.unwrap().iter().any(|upload| upload.is_aborted()));
+    client.collect_uploads(Duration::from_secs(3600)).await.unwrap();
+    staged.unwrap().commit(PutOptions::default()).await.unwrap();
+    assert!(read_version(&client, &key, 2).await == [&value[..], b"more"].concat());
+}
+
+#[tokio::test]
 async fn a_put_continues_a_killed_one_but_not_a_running_one() {
     let (pool, client) = start_client().await;
     let (key, mut value) = (Key::new("notes", "value").unwrap(), generate_bytes(1, 5 * CHUNK_BYTES));
@@ -137,8 +164,7 @@ async fn an_upload_with_an_older_marker_completes_and_shares_no_record_key() {
     let (_pool, client) = start_client().await;
     let key = Key::new("notes", "value").unwrap();
     client.create_upload(&key, PutOptions::default()).await.unwrap();
-    let markers = client.list_headers(client.lab(), Key::get_namespace_range(UPLOADS_NAMESPACE), 1, false);
-    let mut metadata = markers.try_collect::<Vec<_>>().await.unwrap().remove(0).metadata;
+    let mut metadata = read_first_marker(&client).await;
     // The marker gets another id, and loses its layout.
     metadata[15] ^= 1;
     metadata.pop();

@@ -9,17 +9,22 @@ use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use jesper_types::{Hash, RecordHeader, RequestId, get_salt_generation};
+use jesper_types::{
+    Hash, HistoryRange, RecordHeader, RequestId, get_salt_generation, hash_object, list_possible_losses,
+};
 use tokio::io::AsyncRead;
 
 use crate::objects::chunk_cipher::ChunkCiphers;
 use crate::objects::manifest::{ChunkKeys, ChunkReference, decode_references};
 use crate::objects::part::read_chunk;
 use crate::objects::{ENCRYPTION_OVERHEAD, Envelope};
-use crate::{CHUNK_BYTES, Metadata, Object, ObjectResult, Part, StagedValue, UploadId, Visibility};
+use crate::{
+    CHUNK_BYTES, Client, Environment, Metadata, Object, ObjectResult, Part, StagedValue, UploadId, Visibility,
+};
 
-/// An append's part id is this tag and some bits of its upload's id. Its manifest's request id has those bits too.
-const PART_ID_TAG: u64 = !ID_MASK;
+/// An append's part id is this tag and 56 bits of a hash of its upload's id.
+const PART_ID_TAG: u64 = 0xff << 56;
+/// The bits of that part id that its manifest's request id has too.
 const ID_MASK: u64 = (1 << 40) - 1;
 /// Each append can end with a short chunk. After this many, a put of the whole value starts again.
 const MAX_SHORT_CHUNKS: usize = 1024;
@@ -59,7 +64,7 @@ impl Object {
     /// with a conflict unless this version is still current.
     ///
     /// Returns `None`, and reads nothing, if the chunks cannot be reused: this version is not current, is inline or
-    /// incomplete, has too many short chunks, or has a key that is replaced or from before release 0.5.0.
+    /// incomplete, precedes a possible loss, has too many short chunks, or has a key that is replaced or from before release 0.5.0.
     pub async fn stage_append(
         &self,
         mut suffix: impl AsyncRead + Unpin,
@@ -80,7 +85,9 @@ impl Object {
                 == (base.version, base.value_hash, &base.metadata)
         };
         let (Some(header), Some(mut prefix)) = (latest.filter(is_base), prefix) else { return Ok(None) };
-        if self.info.is_private() != (visibility == Visibility::Private) {
+        if self.info.is_private() != (visibility == Visibility::Private)
+            || (known_loss.is_some() && !self.follows_all_losses().await?)
+        {
             return Ok(None);
         }
         let base = Some(Base { upload_id, version: header.version });
@@ -111,6 +118,16 @@ impl Object {
         ciphers.is_inheritable().then_some(ciphers)
     }
 
+    /// Returns whether this version was written after each possible loss of its key. Otherwise a lost write can have
+    /// removed it, and the removal of its chunks can still be running.
+    async fn follows_all_losses(&self) -> ObjectResult<bool> {
+        let range = HistoryRange::from_version(self.info.header.version);
+        let page = self.client.read_saved_versions(self.info.key(), range).await?;
+        let losses = list_possible_losses(&self.client.records.get_lineage(&page.shard.id));
+        let link = page.find_version(self.info.header.version);
+        Ok(link.is_some_and(|link| losses.iter().all(|loss| loss.precedes_version(&link.header))))
+    }
+
     /// Returns this value as a part, if a quorum lists each of its chunks.
     async fn find_saved_part(&self, upload_id: UploadId) -> ObjectResult<Option<Part>> {
         let all_references = self.list_all_references().await?;
@@ -135,6 +152,13 @@ impl Object {
     }
 }
 
+impl Client {
+    /// Returns a random id that differs from those of appends.
+    pub(in crate::objects) fn generate_part_id(&self) -> u64 {
+        self.records.environment().generate_random() % PART_ID_TAG
+    }
+}
+
 impl Base {
     /// Returns whether `header` is the version that the append `id` has saved.
     pub fn is_extended_by(&self, header: &RecordHeader, id: UploadId) -> bool {
@@ -143,13 +167,14 @@ impl Base {
     }
 }
 
-/// Returns the id of the only part of the append `id`.
+/// Returns the id of the only part of the append `id`. Any writer can abort a marker with an id of its choice, so it
+/// must be infeasible to find a second id for the part of a running append.
 pub(super) fn derive_part_id(id: UploadId) -> u64 {
-    // A private upload's id starts with its generation.
-    PART_ID_TAG | u64::from_le_bytes(id.0.as_chunks().0[1])
+    PART_ID_TAG | u64::from_le_bytes(hash_object("jesper.appended-part", &id).as_chunks().0[0])
 }
 
-/// A random id can have the tag too, which only delays the removal of its unreferenced chunks.
+/// The part of a snapshot or of an earlier release can have the tag too, which only delays the removal of its
+/// unreferenced chunks.
 pub(in crate::objects) fn is_appended_part(part_id: u64) -> bool {
     part_id & PART_ID_TAG == PART_ID_TAG
 }
