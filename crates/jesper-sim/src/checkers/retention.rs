@@ -20,6 +20,8 @@ pub struct RetentionModel {
     pub is_stopped: bool,
     /// Per upload that a collector aborted, an upper bound for its longest time without a new chunk.
     pub aborted_idle_times: Vec<u64>,
+    pub append_count: u64,
+    pub repeated_put_count: u64,
     writes: Vec<ObjectWrite>,
     values: BTreeMap<(Key, u64), SavedValue>,
     snapshots: Vec<SavedSnapshot>,
@@ -83,9 +85,16 @@ impl RetentionModel {
         self.values.iter().filter(|(_, value)| value.missing_at.is_none()).map(|(id, _)| id.clone()).collect()
     }
 
+    /// Exempts a purged version from later reads, unless an earlier read of it has failed.
+    pub fn forget_value(&mut self, id: &(Key, u64)) {
+        if self.values.get(id).is_some_and(|value| !value.is_corrupt && value.missing_at.is_none()) {
+            self.values.remove(id);
+        }
+    }
+
     /// `actual` is `None` if the value is missing.
     pub fn record_read(&mut self, id: (Key, u64), actual: Option<&[u8]>, now: Timestamp) {
-        let value = self.values.get_mut(&id).expect("only saved values are read");
+        let Some(value) = self.values.get_mut(&id) else { return };
         match actual {
             Some(actual) => value.is_corrupt |= actual != value.expected,
             None => value.missing_at = value.missing_at.or(Some(now)),
@@ -116,6 +125,8 @@ impl RetentionModel {
         let expired_count = self.values.len() - self.list_remaining_versions().len();
         statistics.add_count("saved objects", self.values.len() as u64);
         statistics.add_count("expired objects", expired_count as u64);
+        statistics.add_count("saved appends", self.append_count);
+        statistics.add_count("saved repetitions of interrupted puts", self.repeated_put_count);
         statistics.add_count("snapshots", self.snapshots.len() as u64);
         statistics.add_count("aborted uploads", self.aborted_idle_times.len() as u64);
     }

@@ -6,7 +6,7 @@ use futures::{FutureExt, TryStreamExt, future::select};
 use jesper_client::{
     Client, Environment, GetOptions, ObjectError, ObjectResult, PutOptions, Saved, Visibility,
 };
-use jesper_types::Key;
+use jesper_types::{Key, KeyRange, RecordHeader};
 use parking_lot::Mutex;
 
 use super::{INLINE_LIMIT, NAMESPACE, create_object_key, get_time};
@@ -51,13 +51,14 @@ impl Workload {
 
     pub async fn run_random_operation(self) -> ObjectResult<()> {
         let key = create_object_key(self.generate_below(KEY_COUNT));
-        match self.generate_below(18) {
+        match self.generate_below(20) {
             0..=2 => self.put_value(key, false).await,
             3..=5 => self.put_value(key, true).await,
             6 | 7 => self.delete_value(key).await,
             8 | 9 => self.upload_parts(key).await,
             10 => self.create_snapshot().await,
-            12.. => self.append_value(key).await,
+            12..18 => self.append_value(key).await,
+            18.. => self.resume_put(key).await,
             _ => self.delete_snapshot().await,
         }
     }
@@ -76,6 +77,32 @@ impl Workload {
         }
     }
 
+    /// Writes and purges a key whose latest version usually has chunks.
+    pub async fn reuse_chunks(self) -> ObjectResult<()> {
+        let key = create_purged_key();
+        let is_live = self.read_latest_header(&key).await?.is_some_and(|header| header.is_live);
+        match self.generate_below(if is_live { 12 } else { 2 }) {
+            0 => self.put_value(key, true).await,
+            1 => self.resume_put(key).await,
+            2 => self.client.purge(&key).await.map(drop),
+            _ => self.append_value(key).await,
+        }
+    }
+
+    /// Interrupts a put before its manifest, and repeats it with the same or another value, possibly after its expiry.
+    async fn resume_put(self, key: Key) -> ObjectResult<()> {
+        let directory = tempfile::tempdir()?;
+        let client = self.client.clone().with_resume_directory(directory.path());
+        let mut value = self.generate_value().repeat(2);
+        drop(client.stage_stream(&key, &*value, &PutOptions::default()).await?);
+        let idle_timeout = self.model.lock().upload_idle_timeout;
+        self.sleep_for(self.generate_below(idle_timeout * 5 / 4)).await;
+        value[0] ^= u8::from(self.generate_below(3) == 0);
+        self.record_write(&key, Some(value.clone()), client.put(&key, value)).await?;
+        self.model.lock().repeated_put_count += 1;
+        Ok(())
+    }
+
     /// Appends up to two values to the current one, with a pause between its chunks and its manifest.
     pub async fn append_value(self, key: Key) -> ObjectResult<()> {
         let object = self.client.get(self.client.lab(), &key).await?;
@@ -84,7 +111,9 @@ impl Workload {
         let Some(staged) = object.stage_append(&*suffix).await? else { return Ok(()) };
         let max_pause = MILLISECOND << self.generate_below(14);
         self.sleep_for(self.generate_below(max_pause)).await;
-        self.record_write(&key, Some(value), staged.commit(PutOptions::default())).await
+        self.record_write(&key, Some(value), staged.commit(PutOptions::default())).await?;
+        self.model.lock().append_count += 1;
+        Ok(())
     }
 
     pub async fn delete_value(self, key: Key) -> ObjectResult<()> {
@@ -120,8 +149,21 @@ impl Workload {
             ) => None,
             Err(error) => return Err(error),
         };
+        // An interrupted purge has no known version, so there only the loss of a retained version's chunk counts.
+        if value.is_none()
+            && key == create_purged_key()
+            && self.read_latest_header(&key).await?.is_some_and(|latest| latest.is_removed(version))
+        {
+            self.model.lock().forget_value(&(key, version));
+            return Ok(());
+        }
         self.model.lock().record_read((key, version), value.as_deref(), get_time(&self.client));
         Ok(())
+    }
+
+    async fn read_latest_header(&self, key: &Key) -> ObjectResult<Option<RecordHeader>> {
+        let range = KeyRange::point(key.as_bytes());
+        self.client.list_headers(self.client.lab(), range, 1, true).try_next().await
     }
 
     /// Uploads three parts with pauses that can each exceed the idle timeout, and saves the last two.
@@ -189,4 +231,8 @@ impl Workload {
     fn generate_below(&self, limit: u64) -> u64 {
         self.client.records().environment().generate_random() % limit
     }
+}
+
+fn create_purged_key() -> Key {
+    create_object_key(KEY_COUNT)
 }

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use jesper_client::{
     CHUNK_BYTES, Client, Environment, Error, GetOptions, ObjectError, ObjectResult, PutOptions,
-    RetentionReport, WriteOptions,
+    RetentionReport, UncertainUploads, WriteOptions,
 };
 use jesper_protocol::{AgeMessage, AgeSample, PeerMessage};
 use jesper_types::{
@@ -57,19 +57,20 @@ pub fn select_random_faults(config: &mut Config) {
     }
 }
 
-/// Three writers, two collectors and a reader run while the wall clocks of all machines jump.
+/// Five writers, two collectors and a reader run while the wall clocks of all machines jump.
 pub fn collect_under_random_faults(simulation: &mut Simulation, _: Roles) -> CheckResult {
     let retention = choose_value(&mut simulation.rng, [0, 3, 3, 8]) * SECOND;
     let model = simulation.start_retention(retention)?;
     let mut tasks = Vec::new();
-    for index in 0..6 {
+    for index in 0..8 {
         let model = model.clone();
         tasks.push(simulation.spawn_task(async move |client| {
             let workload = Workload { client, model };
             match index {
                 0..3 => workload.repeat_operation(Workload::run_random_operation).await,
                 3..5 => workload.repeat_operation(Workload::collect_garbage).await,
-                _ => workload.repeat_operation(Workload::read_values).await,
+                5 => workload.repeat_operation(Workload::read_values).await,
+                _ => workload.repeat_operation(Workload::reuse_chunks).await,
             }
         })?);
     }
@@ -90,6 +91,7 @@ pub fn collect_under_random_faults(simulation: &mut Simulation, _: Roles) -> Che
     simulation.set_clock_offsets(|_| 0);
     simulation.finish_run()?;
     tasks.into_iter().try_for_each(|task| simulation.join_task(task))?;
+    simulation.resume_collectors(&model)?;
     simulation.run_operation(&model, Workload::read_values)?;
     // An upload that was closed with a request id from the future is collected only after that time.
     simulation.set_clock_offsets(|_| YEAR);
@@ -427,6 +429,17 @@ impl Simulation {
     pub(super) fn start_retention(&mut self, retention: u64) -> CheckResult<Model> {
         let model = Arc::new(Mutex::new(RetentionModel::new(retention, 4000 * MILLISECOND)));
         self.run_operation(&model, Workload::create_namespace).map(|()| model)
+    }
+
+    /// Does what an operator does after accepting a possible loss. All uploaders must have ended.
+    pub(super) fn resume_collectors(&mut self, model: &Model) -> CheckResult {
+        if self.acceptance_requests.is_empty() {
+            return Ok(());
+        }
+        self.run_operation(model, Workload::create_namespace)?;
+        self.run_operation(model, |workload| async move {
+            workload.client.collect_uploads_with(Duration::ZERO, UncertainUploads::Remove).await.map(drop)
+        })
     }
 
     pub(super) fn run_operation<T: Send + 'static, F>(

@@ -74,7 +74,7 @@ pub fn trim_under_random_faults(simulation: &mut Simulation, _: Roles) -> CheckR
     let retention = choose_value(&mut simulation.rng, [0, 0, 3]) * SECOND;
     let model = simulation.start_retention(retention)?;
     let (requests, mut tasks) = (Requests::default(), Vec::new());
-    for index in 0..6 {
+    for index in 0..8 {
         let (model, requests) = (model.clone(), requests.clone());
         tasks.push(simulation.spawn_task(async move |client| {
             let workload = Workload { client, model };
@@ -87,7 +87,8 @@ pub fn trim_under_random_faults(simulation: &mut Simulation, _: Roles) -> CheckR
                 }
                 2 | 3 => workload.repeat_operation(Workload::collect_garbage).await,
                 4 => workload.repeat_operation(Workload::read_values).await,
-                _ => repeat_puts_and_retries(workload, requests).await,
+                5 => repeat_puts_and_retries(workload, requests).await,
+                _ => workload.repeat_operation(Workload::reuse_chunks).await,
             }
         })?);
     }
@@ -108,6 +109,7 @@ pub fn trim_under_random_faults(simulation: &mut Simulation, _: Roles) -> CheckR
     model.lock().is_stopped = true;
     simulation.finish_run()?;
     tasks.into_iter().try_for_each(|task| simulation.join_task(task))?;
+    simulation.resume_collectors(&model)?;
     let trimmed_count =
         simulation.list_latest_headers()?.iter().map(|header| header.get_first_version() - 1).sum();
     simulation.statistics.add_count("versions trimmed during faults", trimmed_count);

@@ -83,7 +83,13 @@ fn collectors_keep_every_retained_value_under_random_faults() {
         scenario.run(seed, Options::default()).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
     };
     let runs: Vec<_> = (1..=SEED_COUNT / 6).into_par_iter().map(run_scenario).collect();
-    for name in ["saved objects", "expired objects", "snapshots"] {
+    for name in [
+        "saved objects",
+        "expired objects",
+        "snapshots",
+        "saved appends",
+        "saved repetitions of interrupted puts",
+    ] {
         assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "the runs had no {name}");
     }
     // Few seeds abort an upload, and every change of the protocol selects others.
