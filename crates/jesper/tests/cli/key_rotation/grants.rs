@@ -241,3 +241,21 @@ async fn concurrent_grants_revocations_and_rotations_lose_no_value() {
         }
     }
 }
+
+#[tokio::test]
+async fn no_append_or_resumed_put_uses_a_key_from_before_a_revocation() {
+    let pool = TestPool::start_with_namespaces();
+    let writer = connect_admin(&pool).await.with_resume_directory(pool.get_path("uploads"));
+    let [appended, resumed] = ["appended", "resumed"].map(|name| Key::new("notes", name).unwrap());
+    let (value, mut collector) = (generate_bytes(1, CHUNK_BYTES + 1), create_collector(&pool, 1));
+    pool.run_line(0, "namespace grant notes lab-01").assert_success();
+    writer.put(&appended, value.clone()).await.unwrap();
+    drop(writer.stage_stream(&resumed, &*value, &PutOptions::default()).await.unwrap());
+    assert!(collector.find_key(&pool, "appended").await.is_some());
+    let base = writer.get(writer.lab(), &appended).await.unwrap();
+
+    pool.run_line(0, "namespace revoke notes lab-01").assert_success();
+    writer.put(&resumed, value).await.unwrap();
+    assert!(collector.find_key(&pool, "resumed").await.is_none());
+    assert!(base.stage_append(&b"more"[..]).await.unwrap().is_none());
+}
