@@ -17,7 +17,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     pipeline_burst_on_idle_machine after create_distant_sites,
     share_syncs_in_writers_site after create_more_distant_sites,
     keep_short_ticks_at_half_load after create_distant_sites,
-    defer_commits_to_busy_replica after create_distant_sites,
+    defer_commits_to_busy_replica after create_distant_sites_without_repairs,
 ];
 
 const ROUND_TRIP: u64 = 80 * MILLISECOND;
@@ -36,6 +36,12 @@ fn create_distant_sites(config: &mut Config) {
 fn create_more_distant_sites(config: &mut Config) {
     create_distant_sites(config);
     config.network_latency = ROUND_TRIP;
+}
+
+/// The seal that replaces a failed replica would pause the puts for a round trip.
+fn create_distant_sites_without_repairs(config: &mut Config) {
+    create_distant_sites(config);
+    config.limits.repair_grace_ms = 60_000;
 }
 
 /// With a busy writer, each member syncs once per round trip. The timers of any node add at most two syncs a second.
@@ -148,22 +154,21 @@ fn defer_commits_to_busy_replica(simulation: &mut Simulation, Roles { replicas, 
     let max_latency = measure_idle_latency(simulation)? + ROUND_TRIP / 2;
     let mut load = Load::new(simulation, 100);
     load.value_bytes = 100;
-    let mut count_fsyncs = |simulation: &mut Simulation, max_latency| -> CheckResult<u64> {
+    let mut count_fsyncs = |simulation: &mut Simulation| -> CheckResult<u64> {
         let initial_count = simulation.nodes[replicas[0]].usage.fsyncs;
         measure_steady_load(simulation, &mut load, max_latency)?;
         Ok(simulation.nodes[replicas[0]].usage.fsyncs - initial_count)
     };
-    let usual_count = count_fsyncs(simulation, max_latency)?;
+    let usual_count = count_fsyncs(simulation)?;
     simulation.set_cpu_percent(replicas[0], 80);
-    let busy_count = count_fsyncs(simulation, max_latency)?;
+    let busy_count = count_fsyncs(simulation)?;
     ensure!(
         2 * busy_count < usual_count,
         Robustness,
         "{busy_count} fsyncs when busy, and {usual_count} before"
     );
     replicas[1..3].iter().for_each(|&index| simulation.crash_node(index, false));
-    // Reads now need barriers, which can take a tick from the puts.
-    count_fsyncs(simulation, max_latency + ROUND_TRIP)?;
+    count_fsyncs(simulation)?;
     simulation.finish_run()
 }
 
