@@ -255,7 +255,11 @@ impl<'a, E: Environment> Submission<'a, E> {
         let saved = match response {
             Response::Saved(saved) => saved,
             Response::AlreadyApplied { .. } | Response::Conflict { .. } => {
-                self.attempts.has_lost_attempt |= matches!(response, Response::AlreadyApplied { .. });
+                if matches!(response, Response::AlreadyApplied { .. }) {
+                    self.attempts.has_lost_attempt = true;
+                    // Only a writer gives this answer, so the writes that wait for a search need not wait for its proof.
+                    *route.last_writer.lock() = Some((node, self.exchange.now));
+                }
                 let result = Box::pin(client.confirm_outcome(
                     self.request,
                     self.has_open_attempt(),
