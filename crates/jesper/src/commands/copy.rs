@@ -129,6 +129,13 @@ async fn plan_copies(client: &Client, arguments: &Arguments, mode: Mode) -> Resu
         );
     }
     let single_key = if *destination == destination_directory {
+        // The keys `a` and `a/a` would have the same destination.
+        if single.is_some() && selects_directory {
+            return Err(ExitCode::Usage.with_message(format!(
+                "{} is both a key and a directory; add a final / to SOURCE, or give DESTINATION a name without one",
+                arguments.source
+            )));
+        }
         let name = source.name().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
         Key::new(destination.namespace(), [destination.name(), name].concat())?
     } else {

@@ -162,6 +162,14 @@ fn cp_and_mv_keep_values_and_metadata() {
 }
 
 #[test]
+fn mv_gives_each_source_its_own_destination() {
+    let pool = DataPool::start(&["a", "a/a"]);
+    pool.run_line("mv -r lab-00:raw/a lab-00:raw/d/").assert_failure(2, "both a key and a directory");
+    pool.run_line("mv -r lab-00:raw/a lab-00:raw/d").assert_success();
+    assert_eq!(pool.list_keys("ls lab-00:raw"), "d d/a");
+}
+
+#[test]
 fn mv_keeps_a_source_that_is_not_copied_or_has_changed() {
     let pool = DataPool::start(&["a"]);
     pool.run_line("user add ada --lab-dir pool/lab-00 --allow read,delete").assert_success();
