@@ -56,6 +56,32 @@ impl InputSelection {
         self.each.is_some() && self.array.is_none()
     }
 
+    /// Pins the inputs of other labs, and removes them from this selection. No predecessor can write those, and the
+    /// scheduler has no key of a granted namespace.
+    pub async fn take_foreign_inputs(&mut self, client: &Client) -> Result<PinnedInputs> {
+        let is_foreign = async |source: &ReadAddress| {
+            Result::<_>::Ok(client.records().resolve_lab(&source.address.owner).await? != client.lab())
+        };
+        let mut foreign = Self { inputs: Vec::new(), each: None, ..self.clone() };
+        for input in std::mem::take(&mut self.inputs) {
+            if is_foreign(&input.source).await? {
+                foreign.inputs.push(input);
+            } else {
+                self.inputs.push(input);
+            }
+        }
+        if let Some(source) = &self.each
+            && is_foreign(source).await?
+        {
+            foreign.each = self.each.take();
+        }
+        let pins = foreign.pin_inputs(client).await?;
+        if foreign.each.is_some() {
+            self.array = Some(pins.array.clone());
+        }
+        Ok(pins)
+    }
+
     /// Refuses the mistakes that show before the inputs exist.
     pub async fn check_namespaces(&self, client: &Client) -> Result<()> {
         for source in self.list_sources() {

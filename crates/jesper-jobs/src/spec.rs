@@ -44,7 +44,7 @@ pub(crate) struct SpecExtension {
     pub deferral: Option<Deferral>,
 }
 
-/// What a job waits for. Its specification then has no inputs, and its scheduler pins them once.
+/// What a job waits for. Its specification then has only other labs' inputs, and its scheduler pins the rest once.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Deferral {
     pub predecessors: Vec<JobId>,
@@ -128,8 +128,10 @@ impl JobSpec {
         self.extension.output_prefix.is_some() || self.extension.deferral.is_some()
     }
 
-    pub fn set_inputs(&mut self, pins: PinnedInputs) {
-        (self.array, self.definition.inputs, self.task_inputs) = (pins.array, pins.inputs, pins.task_inputs);
+    pub fn add_inputs(&mut self, pins: PinnedInputs) {
+        self.array = pins.array;
+        self.definition.inputs.extend(pins.inputs);
+        self.task_inputs.extend(pins.task_inputs);
     }
 }
 

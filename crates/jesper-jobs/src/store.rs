@@ -236,7 +236,7 @@ impl JobStore {
         if spec.extension.deferral.is_some()
             && let Some((pins, _)) = self.read_record(JobRecord::Inputs(job)).await?
         {
-            spec.set_inputs(pins);
+            spec.add_inputs(pins);
         }
         Ok(spec)
     }

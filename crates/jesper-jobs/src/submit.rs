@@ -84,11 +84,17 @@ pub(crate) async fn prepare_job(
         None => None,
     };
     let labs = builder.resolve_labs().await?;
-    let selection = InputSelection {
+    let mut selection = InputSelection {
         inputs: request.inputs.clone(),
         each: request.each.clone(),
         array: request.array.clone(),
         reveals_private_inputs: request.reveal_private_inputs || !labs.is_empty(),
+    };
+    let (inputs, task_inputs) = if predecessors.ids.is_empty() {
+        Default::default()
+    } else {
+        let pins = Box::pin(selection.take_foreign_inputs(&store.client)).await?;
+        (pins.inputs, pins.task_inputs)
     };
     let pins = match &request.manifest {
         Some(_) if !predecessors.ids.is_empty() => {
@@ -123,20 +129,19 @@ pub(crate) async fn prepare_job(
     let definition = TaskDefinition {
         program,
         variables: [activation_variables, request.variables.clone()].concat(),
-        inputs: Vec::new(),
+        inputs,
         environment,
         limits: request.limits,
     };
     let deferral =
         (!predecessors.ids.is_empty()).then_some(Deferral { predecessors: predecessors.ids, selection });
     let extension = SpecExtension { output_prefix, resources: request.resources, labs, deferral };
-    let mut spec =
-        JobSpec { name: request.name.clone(), array, definition, task_inputs: Vec::new(), policy, extension };
+    let mut spec = JobSpec { name: request.name.clone(), array, definition, task_inputs, policy, extension };
     if let Some(pins) = pins
         && !is_same_deferred_job(store, &spec, &pins).await?
     {
         spec.extension.deferral = None;
-        spec.set_inputs(pins);
+        spec.add_inputs(pins);
     }
     spec.definition.validate()?;
     Ok(PreparedJob {

@@ -49,20 +49,21 @@ pub(crate) async fn resolve_output_prefix(client: &Client, address: &Address) ->
             "--output-prefix is {address}, but a job of {lab} can write only to {lab}"
         )));
     }
-    if key.namespace().starts_with('_') {
-        return Err(JobError::Invalid(format!(
-            "--output-prefix is in the reserved namespace {:?}",
-            key.namespace()
-        )));
-    }
-    client.get_visibility(key.namespace()).await?;
     records.refresh_membership().await?;
     authorize_outputs(client, records.environment().public_key(), key)?;
+    client.get_visibility(key.namespace()).await?;
     Ok(get_file_key(key, if is_directory(key) { "" } else { "/" }).map_err(ObjectError::from)?)
 }
 
 /// Checks that `user`, on whose behalf a node saves files, may write under `prefix`.
 pub(crate) fn authorize_outputs(client: &Client, user: jesper_types::PublicKey, prefix: &Key) -> Result<()> {
+    // A user can write to `_jobs`, but a specification that the node saved there would have the node's permissions.
+    if prefix.namespace().starts_with('_') {
+        return Err(JobError::Invalid(format!(
+            "--output-prefix is in the reserved namespace {:?}",
+            prefix.namespace()
+        )));
+    }
     let (membership, put) = (
         client.records().get_membership(),
         Operation::Put { value: Default::default(), metadata: Vec::new() },

@@ -36,7 +36,7 @@ impl Scheduler {
             let pins = read_pins()
                 .await?
                 .ok_or_else(|| JobError::Unavailable("the pinned inputs are missing".into()))?;
-            spec.set_inputs(pins.0);
+            spec.add_inputs(pins.0);
         }
         if let Some(prefix) = &spec.extension.output_prefix {
             self.store.client.records().refresh_membership().await?;
@@ -91,7 +91,9 @@ impl Scheduler {
                 "--each selects {task_count} records, but a job that waits takes at most {max_task_count} without --array; submit it again without --after"
             )));
         }
-        crate::TaskDefinition { inputs: pins.inputs.clone(), ..spec.definition.clone() }.validate()?;
+        let mut definition = spec.definition.clone();
+        definition.inputs.extend_from_slice(&pins.inputs);
+        definition.validate()?;
         self.store.save_pins(id, &pins).await
     }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use jesper_client::Client;
+use jesper_types::Key;
 use serde_json::Value;
 
 use super::JobPool;
@@ -277,6 +279,70 @@ fn scheduler_acts_only_with_the_permissions_of_the_submitter() {
         pool.complete_command("true", "--after gate -J writer --output-prefix lab-00:work/")["job_id"],
         id
     );
+}
+
+#[test]
+fn scheduler_refuses_a_forged_specification_with_a_reserved_output_prefix() {
+    let pool = start_pool(|_| {});
+    pool.run_line("namespace create works").assert_success();
+    pool.run_line("user add ada --lab-dir pool/lab-00 --allow read,jobs").assert_success();
+    let open_gate = pool.submit_gate("true", "-a 0");
+    let flags = "--after gate --output-prefix lab-00:works/forged/";
+    let status = pool.submit_command("echo > a", flags).parse_json();
+    let key = Key::new("_jobs", format!("spec/{}", status["job_id"].as_str().unwrap())).unwrap();
+    pool.runtime.block_on(async {
+        let client = Client::connect(pool.get_path("pool/lab-00/users/ada/client.toml")).await.unwrap();
+        let mut spec = client.get(client.lab(), &key).await.unwrap().read_all().await.unwrap().to_vec();
+        let offset = spec.windows(6).position(|bytes| bytes == b"works\0").unwrap();
+        spec[offset..offset + 5].copy_from_slice(b"_jobs");
+        client.put(&key, spec).await.unwrap();
+    });
+    // The restarted scheduler reads the forged specification.
+    let scheduler = pool.list_lab_nodes(0).next().unwrap();
+    scheduler.kill().unwrap();
+    pool.start_nodes([scheduler]).unwrap();
+    open_gate();
+    pool.run_line("--timeout 60s job status wrap --wait").assert_failure(1, "reserved namespace");
+    assert_eq!(pool.list_keys("lab-00:_jobs/forged/"), [""; 0]);
+}
+
+#[test]
+fn jobs_read_a_granted_namespace_also_if_they_wait() {
+    let pool = start_pool(|_| {});
+    pool.run(1, &["namespace", "create", "cohort"]).assert_success();
+    let put_input = |name: &str, text: &str| {
+        let address = format!("lab-01:cohort/{name}");
+        pool.run_with_stdin(1, &["put", "-", &address], text.as_bytes()).assert_success();
+    };
+    ["a", "each/b", "each/c"].iter().for_each(|name| put_input(name, name));
+    pool.run(1, &["namespace", "grant", "cohort", "lab-00"]).assert_success();
+    pool.submit_command("true", "--input lab-01:cohort/a").assert_failure(8, "--labs");
+    pool.complete_command("cat /input/a", "-J direct --input lab-01:cohort/a --labs lab-01,lab-02");
+    assert_eq!(pool.run_line("job results direct").into_text(), "a");
+
+    let open_gate = pool.submit_gate("printf own > own", "--output-prefix lab-00:work/");
+    let submit_job = || {
+        let inputs = "--input lab-01:cohort/a --input lab-00:work/0/own --each lab-01:cohort/each/";
+        let flags = format!("-J deferred --after gate --labs lab-01,lab-02 {inputs}");
+        let command = "echo $(cat /input/a /input/own $JESPER_TASK_INPUT)";
+        pool.submit_command(command, &flags).parse_json()["job_id"].clone()
+    };
+    let read_results = || {
+        pool.run_line("job status deferred --wait").assert_success();
+        pool.run_line("job results deferred").into_text()
+    };
+    let id = submit_job();
+    open_gate();
+    assert_eq!(read_results(), "aowneach/b\naowneach/c\n");
+    assert_eq!(submit_job(), id);
+    put_input("a", "A");
+    submit_job();
+    assert_eq!(read_results(), "Aowneach/b\nAowneach/c\n");
+
+    pool.run(1, &["namespace", "revoke", "cohort", "lab-00"]).assert_success();
+    put_input("a", "revoked");
+    pool.submit_command("true", "--input lab-01:cohort/a --labs lab-01,lab-02")
+        .assert_failure(8, "does not have");
 }
 
 #[test]
