@@ -38,7 +38,11 @@ fn mass_loss_is_repaired_and_reported() {
 fn mass_loss_without_refusals_violates_linearizability() {
     let options =
         Options { has_mass_loss: true, disabled_rule: Some(Rule::RefuseAfterLoss), ..Options::default() };
-    let violation = (0..MAX_SEARCH_SEEDS).find_map(|seed| run_seed(seed, options).err()).unwrap();
+    // With or without the rule, a few seeds wait twice for leases (docs/reference/known-issues.md).
+    let violation = (0..MAX_SEARCH_SEEDS)
+        .filter_map(|seed| run_seed(seed, options).err())
+        .find(|violation| !violation.description.contains("the shard's repair starts in"))
+        .unwrap();
     assert!(violation.description.contains("before the owner accepted the loss"), "{violation}");
 }
 
