@@ -18,6 +18,8 @@ pub struct RetentionModel {
     pub retention: u64,
     pub upload_idle_timeout: u64,
     pub is_stopped: bool,
+    /// Makes the collectors act as `gc --force`.
+    pub removes_uncertain_uploads: bool,
     /// Per upload that a collector aborted, an upper bound for its longest time without a new chunk.
     pub aborted_idle_times: Vec<u64>,
     pub append_count: u64,

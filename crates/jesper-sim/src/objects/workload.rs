@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryStreamExt, future::select};
 use jesper_client::{
-    Client, Environment, GetOptions, ObjectError, ObjectResult, PutOptions, Saved, Visibility,
+    Client, Environment, GetOptions, ObjectError, ObjectResult, PutOptions, Saved, UncertainUploads,
+    Visibility,
 };
 use jesper_types::{Key, KeyRange, RecordHeader};
 use parking_lot::Mutex;
@@ -123,7 +124,9 @@ impl Workload {
     /// Runs one pass of each collector.
     pub async fn collect_garbage(self) -> ObjectResult<()> {
         let idle_timeout = Duration::from_micros(self.model.lock().upload_idle_timeout);
-        let result = self.client.collect_uploads(idle_timeout).await;
+        let is_forced = self.model.lock().removes_uncertain_uploads;
+        let policy = if is_forced { UncertainUploads::Remove } else { UncertainUploads::Keep };
+        let result = self.client.collect_uploads_with(idle_timeout, policy).await;
         for namespace in self.client.list_namespaces(self.client.lab()).await? {
             self.client.apply_retention(&namespace).await?;
         }

@@ -406,15 +406,16 @@ impl Simulation {
         }));
     }
 
-    fn accept_all_losses(&mut self) -> CheckResult {
+    /// Returns the number of lab 0's possible losses, including those that were already accepted.
+    pub(super) fn accept_all_losses(&mut self) -> CheckResult<usize> {
         self.retry_task(async |client| {
             let records = client.records();
-            for loss in
-                records.list_possible_losses(&records.list_shards(client.lab(), &KeyRange::full()).await?)
-            {
+            let shards = records.list_shards(client.lab(), &KeyRange::full()).await?;
+            let losses = records.list_possible_losses(&shards);
+            for loss in &losses {
                 records.accept_loss(loss.get_id()).await?;
             }
-            Ok(())
+            Ok(losses.len())
         })
     }
 

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use jesper_client::{
     CHUNK_BYTES, Client, Environment, Error, GetOptions, ObjectError, ObjectResult, PutOptions,
-    RetentionReport, UncertainUploads, WriteOptions,
+    RetentionReport, WriteOptions,
 };
 use jesper_protocol::{AgeMessage, AgeSample, PeerMessage};
 use jesper_types::{
@@ -431,15 +431,15 @@ impl Simulation {
         self.run_operation(&model, Workload::create_namespace).map(|()| model)
     }
 
-    /// Does what an operator does after accepting a possible loss. All uploaders must have ended.
+    /// Does what an operator does after a possible loss. All uploaders must have ended.
     pub(super) fn resume_collectors(&mut self, model: &Model) -> CheckResult {
-        if self.acceptance_requests.is_empty() {
+        let loss_count = self.accept_all_losses()?;
+        if loss_count == 0 {
             return Ok(());
         }
-        self.run_operation(model, Workload::create_namespace)?;
-        self.run_operation(model, |workload| async move {
-            workload.client.collect_uploads_with(Duration::ZERO, UncertainUploads::Remove).await.map(drop)
-        })
+        self.statistics.add_count("possible losses before the final collection", loss_count as u64);
+        model.lock().removes_uncertain_uploads = true;
+        self.run_operation(model, Workload::create_namespace)
     }
 
     pub(super) fn run_operation<T: Send + 'static, F>(
