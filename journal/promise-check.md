@@ -393,3 +393,43 @@ Eleven writes failed with exit code 4 instead of 8 while the quota was 100 KB. A
 
 Not covered, beside the list above: a relay that forges or withholds pieces while it runs, because the lying node has no such lie. Relayed pieces, write batches and skipped replicas were not counted
 on the nodes; the load only meets their conditions.
+
+## Repeated after deferred commits, appends, grants, levels and job outputs (2027-01-10)
+
+A third model extended the recorder and checker of 0.3.0; the scripts are not in the repository. It used the test build, with three counters and a switch that disables a rule,
+on one machine at load averages of 45 to 170. Each node had its own tmpfs, and partitions blocked TCP and UDP. Every pool's record is checked for P1 to P3, forged values, feeds, snapshots,
+retention, conditional writes, convictions and recovery.
+
+| Commit | Pools | Operations | Saved writes | Faults | Violations |
+|---|---|---|---|---|---|
+| c3f5b26e | 6 | 316,234 | 52,891 | 177 | None. A seventh pool found that [a stale scheduler overwrites files](bugs/stale-scheduler-overwrites-file.md) |
+| 87e26ba1, with that fix | 10 | 510,218 | 87,020 | 245 | None |
+| 02d1dd38 | 9 | 747,008 | 141,524 | 231 | None |
+
+At 02d1dd38, the writers deferred about 94,000 messages to busy replicas, and the faults dropped 3,272 datagrams:
+
+| Promise | Faults | What was recorded |
+|---|---|---|
+| Restarts, pauses and partitions cost no answer | Also three kills of all nodes, slowed nodes, and blocked UDP | 15,164 saves |
+| Nor do old, empty and full disks | Four rollbacks, two replaced disks and four sets of full file systems | 13,217 saves |
+| A liar changes no answer, and a fork yields evidence | One lab lies in four ways and forks once, beside 35 faults | 10,035 saves. Evidence at every honest node after 0.1 s |
+| Deferred commits and the client's windows change no answer | A node shares one core with a busy process; bursts of 900 callers | 43,815 saves and 20,960 deferred messages |
+| Minimal quorums serve nothing stale | Two of six labs are killed, beside a further fault | 11,638 saves and 139 refusals |
+| No client silently misses a lost write | Four labs' disks are replaced while two labs lag | 555 lost writes, none missed silently; one read of an old version failed for a lost chunk. A second pool lost none |
+| Levels work together | All nodes are upgraded, two go back and forth, and the level is activated, beside 25 other faults | 12,889 saves by clients of both levels |
+| Appends and resumed uploads keep their chunks | 30 faults. Puts are killed, or paused beyond a retention of 3 s, beside purges and `gc` | 164 appends, 20 resumed uploads and 397 gets of the right bytes |
+| A revoked lab decrypts nothing later, and a third lab nothing | The same, with revocations of users. One reader keeps all keys that it has received | 12 grants and revocations, 376 refused reads of later values, and 48 of the third lab |
+| `mv` loses no value | The same. It is killed, and a source is overwritten meanwhile | 34 directories, each with its last values |
+| Job outputs are right, and a task counts once | The same. Each pipeline's first stage replaces the previous one's files | 22 jobs, 176 correct reads of outputs, and an exact recount |
+
+The checker detected 20 of 20 planted errors, among them a lost write and a stale read. At c3f5b26e it also failed builds without a rule:
+
+| Disabled rules | Violations |
+|---|---|
+| `read-quorum` and `watermark` | 243, mostly stale reads |
+| `four-receipts`, `four-promises` and `adopt-highest-head` | 2,913, mostly too few receipts |
+| `spare-appends` | None at first. Once the load paused appends, a current version without a chunk |
+
+One further pool at 02d1dd38 is not counted: an invalid firewall rule ended its faults early. It had no violation, and was repeated with the same seed.
+
+Not covered: power losses, network delays, the release build, separate machines, wrong clocks, retirements, proxies, the erasure of removed labs, S3 and Python.
