@@ -28,6 +28,11 @@ impl<T: Copy + Ord> RangeMarks<T> {
         self.list_marks(range).min()?
     }
 
+    /// Returns whether no key has a higher mark in `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.0.keys().chain(other.0.keys()).all(|key| self.get_mark(key) >= other.get_mark(key))
+    }
+
     pub fn raise_mark(&mut self, range: &KeyRange, mark: T) {
         for bound in [&range.start].into_iter().chain(&range.end) {
             self.0.insert(bound.clone(), self.get_mark(bound));
@@ -66,7 +71,9 @@ mod tests {
             let slice = &mut expected[usize::from(start)..usize::from(end)];
             assert_eq!(marks.get_min_mark(&range), *slice.iter().min().unwrap());
             let sequence = step + rng.random_range(0..20);
+            let (earlier, is_raised) = (marks.clone(), marks.get_min_mark(&range) < Some(sequence));
             marks.raise_mark(&range, sequence);
+            assert_eq!((marks.covers(&earlier), earlier.covers(&marks)), (true, !is_raised));
             slice.iter_mut().for_each(|current| *current = Some(sequence).max(*current));
             assert_eq!(std::array::from_fn(|key| marks.get_mark(&[key as u8])), expected);
         }

@@ -129,6 +129,11 @@ impl<E: Environment> RecordClient<E> {
 }
 
 impl ChangeCursor {
+    /// Returns whether this cursor has seen every change that `other` has seen.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.sequences.covers(&other.sequences)
+    }
+
     /// Marks the range that `page` covers as seen, and returns its records that were not seen before.
     ///
     /// # Panics

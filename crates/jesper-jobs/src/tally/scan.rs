@@ -136,9 +136,9 @@ impl Scanner {
     }
 
     /// Continues from another node's entry for `owner` if that is past the own one. No scan of `owner` may be running.
-    pub fn adopt_later_entry(&self, owner: LabId, tally: RequesterTally) {
+    pub fn adopt_later_entry(&self, owner: LabId, tally: RequesterTally, is_reported: bool) {
         let has_accepted_loss = !tally.forced_shards.is_empty();
-        if self.state.lock().adopt_later_entry(owner, tally) && has_accepted_loss {
+        if self.state.lock().adopt_later_entry(owner, tally, is_reported) && has_accepted_loss {
             self.renew_session(owner);
         }
     }

@@ -216,8 +216,8 @@ impl TallyService {
             for (requester, tally) in state.0 {
                 let scans = self.get_owner_scans(requester);
                 scans.report_requested.notify_waiters();
-                let _guard = scans.last_requested_start.lock().await;
-                self.scanner.adopt_later_entry(requester, tally);
+                let last_start = scans.last_requested_start.lock().await;
+                self.scanner.adopt_later_entry(requester, tally, last_start.is_some());
             }
         };
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);

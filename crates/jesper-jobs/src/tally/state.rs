@@ -56,10 +56,17 @@ impl TallyState {
         Self(later.map(|(requester, tally)| (*requester, tally.clone())).collect())
     }
 
-    /// Replaces the entry of `requester`, and returns true, if `other` is past it.
-    pub(super) fn adopt_later_entry(&mut self, requester: LabId, other: RequesterTally) -> bool {
+    /// Replaces the entry of `requester`, and returns true, if `other` is past it. A higher total can still lack a shard's
+    /// receipts, so an entry that `is_reported` as complete yields only to one that has read as far in every range.
+    pub(super) fn adopt_later_entry(
+        &mut self,
+        requester: LabId,
+        other: RequesterTally,
+        is_reported: bool,
+    ) -> bool {
         let own = self.0.entry(requester).or_default();
-        let is_later = other.get_position() > own.get_position();
+        let is_later =
+            other.get_position() > own.get_position() && (!is_reported || other.cursor.covers(&own.cursor));
         if is_later {
             // Unread shards describe this node's own connections.
             *own = RequesterTally { unread_shards: std::mem::take(&mut own.unread_shards), ..other };
@@ -90,6 +97,24 @@ mod tests {
     }
 
     #[test]
+    fn copy_that_lacks_a_range_does_not_replace_a_reported_count() {
+        // The cursors have read two ranges up to these sequences.
+        let create_tally = |receipt_count, sequences: [u64; 2]| {
+            let marks = BTreeMap::from([(vec![], Some(sequences[0])), (vec![1_u8], Some(sequences[1]))]);
+            let cursor = jesper_types::decode(&jesper_types::encode(&marks)).unwrap();
+            RequesterTally { cursor, ..create_state(0, receipt_count, false).0[&LabId::default()].clone() }
+        };
+        for (sequences, is_reported, expected) in
+            [([9, 2], true, false), ([9, 2], false, true), ([9, 5], true, true)]
+        {
+            let mut own = TallyState([(LabId::default(), create_tally(10, [5, 5]))].into());
+            let is_adopted =
+                own.adopt_later_entry(LabId::default(), create_tally(11, sequences), is_reported);
+            assert_eq!(is_adopted, expected, "{sequences:?}, {is_reported}");
+        }
+    }
+
+    #[test]
     fn copy_replaces_fewer_receipts_or_a_count_from_before_an_accepted_loss() {
         let states = [(0, 5, false), (0, 9, false), (1, 9, true), (1, 2, false)].map(
             |(loss_count, receipt_count, needs_reset)| create_state(loss_count, receipt_count, needs_reset),
@@ -99,7 +124,7 @@ mod tests {
                 let copy = other.copy_later_entries(&own.list_positions());
                 assert_eq!(copy.0.is_empty(), other_index <= own_index);
                 let mut merged = own.clone();
-                merged.adopt_later_entry(LabId::default(), other.0[&LabId::default()].clone());
+                merged.adopt_later_entry(LabId::default(), other.0[&LabId::default()].clone(), false);
                 assert!(merged == states[own_index.max(other_index)], "{own_index} and {other_index}");
             }
         }
