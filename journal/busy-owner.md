@@ -86,6 +86,9 @@ within a second of the overload's end. That run did not find the highest rate th
 
 The simulator's overload scenarios had missed these, because they have no splits and no socket that pushes back.
 
+**Two queues in series.** `overload_all_machines` still failed 16 of 40 seeds. Writes waited almost 5 s in the pool window and were then shed by their group's window, at no cost to the pool.
+So the first queue stayed just too short to shed, and its backlog took 7 s to drain. A write that is shed after 1 s in the pool window now makes that window shed too, and 140 of 140 seeds pass.
+
 | Option | Verdict |
 |---|---|
 | Serve the newest operation first | Not built. Callers with a fixed concurrency, and the backlog of an outage, would time out |

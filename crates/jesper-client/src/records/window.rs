@@ -104,6 +104,10 @@ impl Window {
         self.succeeded_at.store(now, Relaxed);
     }
 
+    pub fn start_shedding(&self, now: Timestamp) {
+        self.shedding_until.store(now + SHEDDING_DURATION_US, Relaxed);
+    }
+
     pub fn inherit_shedding(&self, parent: &Self) {
         self.shedding_until.store(parent.shedding_until.load(Relaxed), Relaxed);
     }
@@ -195,7 +199,7 @@ impl Window {
     }
 
     fn shed_operation(&self, now: Timestamp) -> WaitError {
-        self.shedding_until.store(now + SHEDDING_DURATION_US, Relaxed);
+        self.start_shedding(now);
         WaitError::Shed
     }
 

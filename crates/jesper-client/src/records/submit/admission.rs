@@ -6,6 +6,9 @@ use super::Submission;
 use crate::records::{Environment, SavedWrite, exchange::Exchange, window::WaitError};
 use crate::{NodeOutcome, Result};
 
+/// A shed write that has waited in the pool window for this fraction of its timeout makes that window shed too.
+const POOL_WAIT_DIVISOR: u64 = 10;
+
 impl<E: Environment> Submission<'_, E> {
     /// Returns the saved write, or `None` if it must be routed again. Transfers postpone `deadline`.
     pub async fn run(mut self, deadline: &mut Timestamp) -> Result<Option<SavedWrite>> {
@@ -60,9 +63,11 @@ impl<E: Environment> Submission<'_, E> {
     async fn acquire_permits(&mut self, deadline: &mut Timestamp) -> Result<bool> {
         let Exchange { client, route, .. } = self.exchange;
         let (window, environment) = (&route.write_window, client.environment());
+        let arrived_at = environment.get_time();
         // Writes and reads enter the pool window in the order of their arrival, so it sheds an equal share of each.
         self.pool_permit =
             Some(client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?);
+        let pool_wait_us = environment.get_time().saturating_sub(arrived_at);
         let has_value = self.get_value_size() > 0;
         let is_cancelled =
             |_| client.view().is_sealed(&route.shard.id) || has_value && route.write_breaker.is_open();
@@ -74,7 +79,13 @@ impl<E: Environment> Submission<'_, E> {
         {
             Ok(permit) => self.write_permit = Some(permit),
             Err(WaitError::Cancelled) => return Ok(false),
-            Err(WaitError::Shed) => return Err(self.create_error_with(NodeOutcome::Backlogged)),
+            Err(WaitError::Shed) => {
+                // Writes that are shed here leave the pool window at once, so its queue can stay just too short to shed.
+                if pool_wait_us > client.get_timeout_us() / POOL_WAIT_DIVISOR {
+                    client.view().pool_window.window.start_shedding(environment.get_time());
+                }
+                return Err(self.create_error_with(NodeOutcome::Backlogged));
+            }
             Err(WaitError::Deadline) => return Err(self.create_error()),
         }
         self.exchange.now = environment.get_time();
