@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-These comparisons stood in the manual until release 0.5.0. All ran on one 32-core AMD EPYC virtual machine, with every signature, proof check and fsync on.
+These comparisons stood in the manual until release 0.5.0. All but the last section ran on one 32-core AMD EPYC virtual machine, with every signature, proof check and fsync on.
 Commit 14a33d2 is release 0.2.0, and db20a57 is release 0.1.0. "Quiet" means that the machine ran nothing else.
 
 ## A pool of 60 labs and 120 nodes
@@ -96,3 +96,45 @@ Each cell has the share of the link that carried file bytes, over three runs of 
 
 40 of these 42 transfers sent 1.05 times their size, headers included. Two uploads sent 1.10 and 1.15 times. A split, move or change
 of writer during an upload repeats two to four chunks.
+
+## Release 0.2.0 on separate machines
+
+Every pool had 60 labs on one-core virtual machines in four sites, 80 ms apart, with three nodes and 25 shards per machine. The network's tunnels
+and the kernel use more CPU time than the nodes. Processors differ by up to a factor of two, and hosts withheld up to half of a busy machine's time.
+Clients ran open loop in their lab's site and verified every answer. Preloaded records had **2 KiB**, not 200 KB. Builds had no LTO, and latencies are in ms.
+
+To repeat a run, start the first command on every machine, and collect the output directories in `RESULTS`. A plan gives
+each step's start time, rate and duration; the tables state those that ran. [Benchmarks](../docs/internals/benchmarks.md#scale-scripts) lists the steps.
+The sites had 16, 16, 16 and 12 consecutive servers, and 6, 3, 3 and 4 clients with two cores.
+
+```sh
+cd scripts/scale
+python3 run_machine.py capacity.plan --servers 60 --clients 16 --machines 60 --index I --host-pattern 'host{}' --threads 1 \
+  --sites 0:0,6:10,9:22,12:38 --start-at UNIX_TIME --dir POOL --output OUTPUT --layout "--seed scale --labs 60 --nodes-per-lab 1-5
+  --limit split_byte_count=2000000000 --limit split_updates_per_second=300 --limit repair_bytes_per_second=20000000"
+python3 summarize.py RESULTS --interface INTERFACE
+```
+
+The pool of 300 servers had `--nodes-per-lab 6-24`, and 24 clients with eight cores, `--threads 3` and `--sites 0:0,9:10,14:22,19:38`.
+
+The `peak` workload after prepared splits and a ramp. Each row is one run, and no operation was refused. Rows with equal rates ran on different machines.
+
+| Servers | Updates/s | Seconds | Commit | Put p50 / p99 | Owners within 250 | Slowest owner | Get p99 | Range p99 | Median / highest CPU | Packets per update |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 60 | 4,500 | 180 | `8370185` | 111 / 208 | 60 | 237 | 196 | 247 | 55 / 84% | 25 |
+| 60 | 4,500 | 180 | `8370185` | 110 / 206 | 58 | 315 | 196 | 251 | 50 / 84% | 25 |
+| 60 | 6,000 | 180 | `14a33d2` | 120 / 266 | 55 | 352 | 231 | 282 | 64 / 97% | 23 |
+| 60 | 6,000 | 180 | `14a33d2` | 115 / 223 | 58 | 303 | 212 | 256 | 65 / 84% | 23 |
+| 60 | 9,000 | 30 | `14a33d2` | 147 / 745 | 31 | 1,736 | 372 | 520 | 80 / 99% | 20 |
+| 60 | 9,000 | 30 | `14a33d2` | 133 / 933 | 26 | 1,769 | 344 | 479 | 75 / 98% | 20 |
+| 300 | 15,000 | 60 | `73c1fe9` | 110 / 155 | 60 | 188 | 198 | 245 | 38 / 74% | 25 |
+| 300 | 22,500 | 60 | `73c1fe9` | 113 / 198 | 57 | 1,556 | 225 | 249 | 46 / 88% | 22 |
+| 300 | 30,000 | 60 | `73c1fe9` | 118 / 270 | 55 | 630 | 243 | 262 | 56 / 97% | 20 |
+
+**The bottleneck is CPU time for packets** on the busiest labs' machines and on the slowest ones. A small lab has no other machine for its writers.
+
+Of the 52,000 pairs among 324 machines, 29,000 communicated, and at most 213 more began to in a minute. If each machine keeps its 180 peers,
+1,000 machines have 90,000 pairs. [An earlier run](scaling.md) of that size lost network links, probably because of its pairs.
+
+**Disks are uneven at this data size.** The fullest node held 3 times the mean on 60 machines, and 5 times on 300, where some nodes had no replica.
+Shards this small count as equal for [balancing](../docs/internals/reconfiguration.md#balancing). A bulk load has not been measured with replica groups.

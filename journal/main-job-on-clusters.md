@@ -86,3 +86,38 @@ labs with 3 to 26 machines, and 500 hosts that pause independently. So:
 1. Is there now a rate at which all 60 owners meet 250 ms on 3,000 nodes, with machines by load or with the even layout?
 2. Does the outage still refuse puts that have a quorum, and does the pool recover from twice the peak?
 3. What bounds 100,000 updates/s?
+
+## The third run
+
+Code of `45e78611`, on 460 servers and 40 six-core clients, by load and then with the even layout. [The manual](../docs/reference/scale.md#3000-nodes) has the table. Against the second run, on other machines:
+
+| Updates/s and layout | Owners within 250 ms | Put p50 / p99 | Puts refused | Packets; node CPU µs |
+|---|---|---|---|---|
+| 25,000, even | 35 → 58 | 145 / 2,293 → 107 / 210 | 0.15% → 0 | 20; 3,274 → 21; 3,510 |
+| 50,000, by load | 11 → 14 | 163 / timeout → 118 / 1,163 | 6.6% → 0.5% | 16; 2,368 → 17; 2,594 |
+| 100,000, by load | 0 → 0 | 335 → 462 / timeout | 15% → **23%** | 16; 1,785 → 17; 1,909 |
+
+The plans differ too: the rate now rises by at most 20% per 10 s, the phases are two to three times as long, and the 100,000/s followed the outage. So not all of the gain is the code's, and the last row is not a clean regression.
+
+**1. No rate had all 60 owners within 250 ms.** At 25,000/s the two misses were 286 and 251 ms, of the busiest lab and of an owner whose client lost 30% of its time. At 15,000/s they were two of the smallest labs, whose
+writers started 50 and 85 terms in that minute. A lower rate therefore does not help. The pool's p99 per 20 s at 50,000/s was timeout, 327, 360, 253 and 251 ms: it converges, but takes a minute.
+
+**2. The outage still collapses,** although 360 nodes at 20% less load per machine had no refusal. The median server is 71% busy before it and 86% during it, which is above the point at which hosts throttle.
+8.4% of the puts with a quorum were refused, by nearly every client. Packets per saved update rose by 44%. The pool had not recovered 30 s after the restart, nor 20 s after the overload, when 50,000/s still had a p99 of a timeout.
+One fork was still not resumed at the end; a manual `evidence resume` then succeeded at once. We did not find out why the load generator had missed it.
+
+**3. What bounds the rate,** as shares of the servers' time:
+
+| Updates/s | Nodes computing | Nodes in system calls | Outside the nodes | Withheld | Idle |
+|---|---|---|---|---|---|
+| 15,000 | 11 | 4 | 21 | 4 | 61 |
+| 25,000 | 13 | 5 | 25 | 4 | 53 |
+| 50,000 | 18 | 9 | 35 | 5 | 32 |
+| 100,000 | 21 | 11 | 42 | 16 | 10 |
+
+These are the least busy 90% of the servers. The time outside the nodes is mostly that of the tunnels, about 0.2 ms per packet.
+
+- **The cost is mostly fixed.** 10,000 updates/s already took 380,000 packets a second and 39% of the median server, and 25,000/s took 530,000. With ticks of 32 ms, a commit holds 1.4 to 2 updates.
+  The short tick bought the slack at half load, and uses the CPU time that an outage needs. Fewer groups that are active at once, or ticks that lengthen with the replicas' load and not only the writer's, are untested.
+- **Moves do not stop.** Without any fault there were 2,379 terms in 90 s at 25,000/s, and 6,578 terms and 3,202 seals at 50,000/s. A seal costs about [0.2 s of CPU time](busy-owner.md), because every node of the lab and every directory node handles it.
+- **By load, the smallest labs saturate first.** Their three or four machines have seven to nine nodes each and the same share of replicas per node, and were 100% busy in the outage. The choice of labs ignores load, so those replicas cannot leave.
