@@ -102,8 +102,8 @@ The plans differ too: the rate now rises by at most 20% per 10 s, the phases are
 **1. No rate had all 60 owners within 250 ms.** At 25,000/s the two misses were 286 and 251 ms, of the busiest lab and of an owner whose client lost 30% of its time. At 15,000/s they were two of the smallest labs, whose
 writers started 50 and 85 terms in that minute. A lower rate therefore does not help. The pool's p99 per 20 s at 50,000/s was timeout, 327, 360, 253 and 251 ms: it converges, but takes a minute.
 
-**2. The outage still collapses,** although 360 nodes at 20% less load per machine had no refusal. The median server is 71% busy before it and 86% during it, which is above the point at which hosts throttle.
-8.4% of the puts with a quorum were refused, by nearly every client. Packets per saved update rose by 44%. The pool had not recovered 30 s after the restart, nor 20 s after the overload, when 50,000/s still had a p99 of a timeout.
+**2. The outage still collapses,** although 360 nodes at the same load per machine had no refusal. The median server is 71% busy before it and 86% during it, which is above the point at which hosts throttle.
+8.4% of the puts with a quorum were refused, by nearly every client. Most sampled errors were the clients' own shedding. Packets per saved update rose by 44%. The pool had not recovered 30 s after the restart, nor 20 s after the overload, when 50,000/s still had a p99 of a timeout.
 One fork was still not resumed at the end; a manual `evidence resume` then succeeded at once. We did not find out why the load generator had missed it.
 
 **3. What bounds the rate,** as shares of the servers' time:
@@ -115,7 +115,7 @@ One fork was still not resumed at the end; a manual `evidence resume` then succe
 | 50,000 | 18 | 9 | 35 | 5 | 32 |
 | 100,000 | 21 | 11 | 42 | 16 | 10 |
 
-These are the least busy 90% of the servers. The time outside the nodes is mostly that of the tunnels, about 0.2 ms per packet.
+These are the least busy 90% of the servers, with the even layout in the first two rows. The time outside the nodes is mostly that of the tunnels, about 0.2 ms per packet.
 
 - **The cost is mostly fixed.** 10,000 updates/s already took 380,000 packets a second and 39% of the median server, and 25,000/s took 530,000. With ticks of 32 ms, a commit holds 1.4 to 2 updates.
   The short tick bought the slack at half load, and uses the CPU time that an outage needs. Fewer groups that are active at once, or ticks that lengthen with the replicas' load and not only the writer's, are untested.
