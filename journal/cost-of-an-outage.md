@@ -65,6 +65,8 @@ The wait now ends 32 ms after the shard's previous barrier, and only while the w
 
 About 1% of those reads still took 0.7 to 1 s. The barrier showed a newer change than the page, but the client expected each retry on a dead replica to complete the older page's quorum, and retries on two of them overlap.
 It now requests the newer page without counting on failed replicas. The figures above are from before this fix.
+Another read took 888 ms, in seed 5 of 12: it tried the two dead replicas nine times, because they had fewer failures than the writer, which was refusing requests for another shard.
+A replica that a read has found unreachable now ranks after the writer.
 
 ## Tallies
 

@@ -12,6 +12,7 @@ use jesper_types::{
 };
 
 use super::{CallState, Fetch, Purpose, Voter};
+use crate::NodeOutcome;
 use crate::records::{Environment, quorum::compute_required_counter, view::DISTANT_ROUND_TRIP_US};
 
 /// The signer votes in place of a replica that has over this many failures more. It is the shard's busiest member.
@@ -139,9 +140,11 @@ impl<E: Environment> Fetch<'_, E> {
             self.signer_health.push(self.exchange.client.view().get_health(signer.node));
         }
         let signer_index = self.find_signer_index().filter(|&index| self.can_request_vote(index));
+        // The signer's failures can be those of another shard, so a second try of an unreachable replica comes last.
         replica_index.into_iter().chain(signer_index).min_by_key(|&index| {
-            self.get_health(index).get_failure_count()
-                + SIGNER_RANK_OFFSET * u64::from(index >= REPLICA_COUNT)
+            let is_unreachable = matches!(self.voters[index].failure, Some(NodeOutcome::Unreachable(_)));
+            let offset = SIGNER_RANK_OFFSET * u64::from(index >= REPLICA_COUNT);
+            (is_unreachable, self.get_health(index).get_failure_count() + offset)
         })
     }
 
