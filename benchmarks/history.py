@@ -14,7 +14,9 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from statistics import fmean
 from typing import Any
 
 from pool import Command, Pool, start_pool
@@ -98,16 +100,21 @@ def measure_overwrites(pool: Pool, arguments: argparse.Namespace) -> None:
         json.loads(line) for line in pool.run_command("--json", "dev", "status", "--dir", pool.directory).splitlines()
     ]
     weights, puts_per_minute = [1 / rank for rank in range(1, KEY_COUNT + 1)], 60 * arguments.rate
-    print("minute updates quota_bytes memory_bytes disk_bytes put_latencies")
+    print("minute updates quota_bytes mean_memory_bytes max_memory_bytes mean_disk_bytes put_latencies")
     for minute in range(1, arguments.minutes + 1):
         keys = enumerate(random.choices(range(KEY_COUNT), weights, k=puts_per_minute))
         puts = ({"at_us": i * 10**6 // arguments.rate, "key": f"{key:032}", "size": 256, "seed": i} for i, key in keys)
-        figures = replay_puts(pool, puts)
+        memory_samples, disk_samples = [], []
+        # The allocator keeps freed pages for up to 10 s after each pass, so a single sample varies by a tenth.
+        with ThreadPoolExecutor() as executor:
+            replay = executor.submit(replay_puts, pool, puts)
+            while not wait([replay], timeout=1).done:
+                memory_samples.append(sum(get_anonymous_bytes(node["pid"]) for node in nodes))
+                disk_samples.append(get_disk_bytes(node["data_directory"] for node in nodes))
         status = subprocess.run(pool.build_command("--json", "status"), stdout=subprocess.PIPE, check=False).stdout
-        memory_bytes = sum(get_anonymous_bytes(node["pid"]) for node in nodes)
-        disk_bytes = sum(get_disk_bytes(node["data_directory"]) for node in nodes)
         quota_bytes = json.loads(status)["quota"]["used_bytes"]
-        print(minute, minute * puts_per_minute, quota_bytes, memory_bytes, disk_bytes, figures, flush=True)
+        sizes = [quota_bytes, round(fmean(memory_samples)), max(memory_samples), round(fmean(disk_samples))]
+        print(minute, minute * puts_per_minute, *sizes, replay.result(), flush=True)
 
 
 def measure_owner(pool: Pool, arguments: argparse.Namespace) -> None:
@@ -137,9 +144,9 @@ def get_anonymous_bytes(pid: int) -> int:
     return int(fields["RssAnon"].split()[0]) << 10
 
 
-def get_disk_bytes(directory: str) -> int:
+def get_disk_bytes(directories: Iterable[str]) -> int:
     # `du` fails if a compaction removes a file meanwhile, but still prints the total.
-    return int(subprocess.run(["du", "-sB1", directory], capture_output=True, check=False).stdout.split()[0])
+    return int(subprocess.run(["du", "-scB1", *directories], capture_output=True, check=False).stdout.split()[-2])
 
 
 def main() -> None:

@@ -87,6 +87,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--uplink-mbit", type=float, help="caps what the servers of each of --capped-labs send")
     parser.add_argument("--capped-labs", type=int, nargs="+", metavar="INDEX", help="(default: all)")
     parser.add_argument("--queue-ms", type=int, default=100, help="of each uplink (default: 100)")
+    parser.add_argument("--packet-time-us", type=int, default=0, help="in one queue per server, in either direction")
     parser.add_argument("--mtu", type=int, default=60_000)
     parser.add_argument("--relay", default="jesper-bench", help="another jesper-bench, if that one has no `relay`")
     parser.add_argument("--output", type=Path, help="a new directory for the machines' results and logs")
@@ -104,6 +105,7 @@ def parse_arguments() -> argparse.Namespace:
         (not 0 <= arguments.loss_percent <= 100, "--loss-percent must be between 0 and 100"),
         (arguments.uplink_mbit is not None and arguments.uplink_mbit <= 0, "--uplink-mbit must be positive"),
         (arguments.capped_labs and not arguments.uplink_mbit, "--capped-labs needs --uplink-mbit"),
+        (arguments.packet_time_us < 0, "--packet-time-us must not be negative"),
         (os.geteuid() != 0, "network namespaces need root"),
     ]:
         if is_invalid:
@@ -122,7 +124,9 @@ def start_relay(
         lab = index * arguments.labs // arguments.servers
         is_server = index < arguments.servers
         uplink = capped_labs.index(lab) if is_server and lab in capped_labs else None
-        machines.append({"descriptor": descriptor, "site": get_site_index(arguments, index), "uplink": uplink})
+        machine = {"descriptor": descriptor, "site": get_site_index(arguments, index), "uplink": uplink}
+        has_queue = is_server and arguments.packet_time_us
+        machines.append(machine | ({"packet_time_us": arguments.packet_time_us} if has_queue else {}))
     network = {
         "machines": machines,
         "uplinks": [{"rate_mbit": arguments.uplink_mbit, "queue_ms": arguments.queue_ms} for _ in capped_labs],

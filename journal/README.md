@@ -15,6 +15,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [failover-stalls](failover-stalls.md) | Term numbers form eras, so only a resumption ends a fork's stop |
 | [lying-replicas](lying-replicas.md) | Sources take turns with an allowance per verified record; a slow liar costs about 1.1 s for a small index |
 | [silent-machines](silent-machines.md) | Clients share what they know of silent nodes; a simulated failover fell from about 3 s to 1.7 s |
+| [commit-packets](commit-packets.md) | Commits go at once to only three replicas, with a hedge: 12% fewer packets and 21% fewer fsyncs |
 | [put-tail](put-tail.md) | Late puts wait for the tick and for throttled machines; ticks stay short up to 65% CPU, and busy replicas get commits in batches |
 | [writer-placement](writer-placement.md) | A lab-wide table names each group's writer; groups leave slow machines, and stay after a failover |
 | [wrong-clocks](wrong-clocks.md) | Timestamps are monotonic per key, so a write applies at most once under any clocks |
@@ -78,6 +79,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [overload](overload.md) | Each lab has a share of every event loop iteration, and clients shed their own excess |
 | [overload-collapse](overload-collapse.md) | Clients' probes and retries kept a saturated lab saturated; one window per replica group ends that |
 | [busy-owner](busy-owner.md) | Seals, index copies and the client's backlog, not the load itself, made the busiest lab fail |
+| [needless-moves](needless-moves.md) | The copies after a division saturated all replicas, and now get only spare CPU time; moves of writers are nearly neutral |
 | [hot-shard](hot-shard.md) | A congestion window per shard ends the collapse of an overloaded writer |
 | [slow-links](slow-links.md) | Timeouts exclude the time in which the link is busy; a get's traffic fell from up to 4.3 times its size to 1.05 |
 | [pool-monitoring](pool-monitoring.md) | Only a repeated survey sees a lost quorum; its interval grows with the pool |
@@ -89,10 +91,11 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [large-values-and-snapshots](large-values-and-snapshots.md) | Large values, removal and snapshots consist of ordinary records |
 | [inline-limit](inline-limit.md) | Values below 1 MiB stay inline, which is two to three times as fast for one caller |
 | [value-distribution](value-distribution.md) | Values reach the replicas through a relay before their commits; the owner sends 1.01 bytes per byte instead of 5 |
+| [transfer-ramps](transfer-ramps.md) | Receive windows, ramps and credit, not CPU time, limited large transfers; a namespace check set the p99 of small puts |
 | [chunk-reuse](chunk-reuse.md) | A version that extends the current one shares its chunks, and a killed put resumes |
 | [chunk-removal](chunk-removal.md) | Chunks are removed only after a saved record that no loss has undone |
 | [long-histories](long-histories.md) | Skip hashes prove an old version without the later ones |
-| [retention-cost](retention-cost.md) | Fewer checkpoints for expiries, a bound on a pass's links in flight, and chunks found without whole histories |
+| [retention-cost](retention-cost.md) | A paced pass with bounded links in flight, fewer checkpoints for expiries, and why head hashes stay |
 | [trimming](trimming.md) | An owner-signed trim point frees expired headers, and readers see it |
 | [attested-ages](attested-ages.md) | Members attest ages from their uptime, so wrong wall clocks remove nothing early |
 | [restore-by-time](restore-by-time.md) | A restoration by time refuses a key unless each version's side of that time is proved |
@@ -131,21 +134,25 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [client-cost](client-cost.md) | The aim of 100 µs of client CPU time per update was missed; the floor is near 110 µs |
 | [one-owner](one-owner.md) | The stalls that one owner with 30 million records met, and their removal |
 | [outages](outages.md) | With a tenth of the nodes failing, the tail latency came from their restart |
+| [congestion-collapse](congestion-collapse.md) | False datagram losses, floods of evidence and repeated probes kept a busy pool saturated after an outage |
 | [cost-of-an-outage](cost-of-an-outage.md) | Where an outage's seals, terms and packets come from, why tallies were slow after it, and the pauses during growth |
 | [scaling](scaling.md) | Each bottleneck from 60 to 1,000 machines, and its fix |
 | [replica-groups](replica-groups.md) | Shards share their placement and a commit clock, so they share packets, signatures and syncs |
 | [ticks](ticks.md) | A node commits all its shards at one tick, and a busy one has one tick in flight |
 | [deferred-syncs](deferred-syncs.md) | Members near the writer defer their fsync while distant receipts travel: a quarter fewer fsyncs at the same latency |
 | [node-cost](node-cost.md) | Packets and CPU time by cause; profile-guided optimization saves an eighth, and shared votes would save nothing |
+| [cpu-per-update](cpu-per-update.md) | The profile on one machine is flat; prefetches, allocator options and earlier ticks gain nothing |
 | [range-cost](range-cost.md) | A record cache, and the shortest queue among near replicas, for ranges with values |
 | [one-machine](one-machine.md) | Why replica groups were first slower on one machine, and the fixes |
 | [one-machine-0.1.0](one-machine-0.1.0.md) | The figures of release 0.1.0: 44,000 updates a second, short of the peak of 50,000 |
-| [figures-of-earlier-releases](figures-of-earlier-releases.md) | Release 0.2.0 against 0.1.0, and 0.1.0 against the first working version, on one machine |
+| [figures-of-earlier-releases](figures-of-earlier-releases.md) | The figures that the manual had for earlier releases and commits |
+| [final-figures](final-figures.md) | Release 0.5.0 against fc792cd and the first working version, with every run, and what measuring again found |
 | [time-at-full-size](time-at-full-size.md) | Where 3,000 nodes spend their time, and what requests wait for |
 | [main-job-on-clusters](main-job-on-clusters.md) | What ticks, datagrams and moving writers gain on 60 and 460 servers, and what still sets the tail |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | What the safety rules of release 0.5.0 cost: at 15,000 updates a second, no node CPU time and 7% more memory. Inconclusive at 30,000 |
 | [datagrams](datagrams.md) | A reply in a datagram is its own acknowledgement: a quarter fewer packets with a large MTU |
 | [read-path](read-path.md) | Reads avoid slow and unconnected replicas, and three redirects refresh all routes of an owner |
+| [client-packets](client-packets.md) | Reads are near their floor of eight packets; batched puts and fewer returns to TCP save a quarter of a busy writer's packets |
 | [wide-area-benchmark](wide-area-benchmark.md) | A benchmark that emulates a wide-area pool on one machine |
 
 ## Tests and structure
@@ -157,6 +164,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [promise-check](promise-check.md) | An independent checker of client histories, the promises that it covers and its findings |
 | [compatibility](compatibility.md) | Stored pools of each release and pinned wire bytes test upgrades |
 | [test-scheduling](test-scheduling.md) | All suites run concurrently within one CPU budget, with seeded pools and pause points |
+| [replaced-tests](replaced-tests.md) | The tests that release 0.5.0 removed or changed, and what checks each rule now |
 | [shard-structure](shard-structure.md) | Roles own their state, so the election, catch-up and reconfiguration rules have unit tests |
 
 ## Bugs

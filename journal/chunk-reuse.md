@@ -50,7 +50,12 @@ A private value from before that change is uploaded once more. So is one whose g
 A copied state directory can still give two puts one upload. The one that loses the closing of the marker fails, so they never share a request id.
 Removals now spare single chunks instead of whole parts, because a resumed put of a changed file uses only some of the earlier part.
 
+## Python
+
+`put_file` calls the function of `jesper put`. Its comparison used to block a thread until the file's end, and a `fork` waits for every such thread, so it is now asynchronous.
+A transaction stages its files and commits them later. An append could then fail with a conflict, and each resumable put would keep a file open, so it uses neither.
+
 ## What remains
 
-A rename, a change inside a file, a restore and Python's puts upload the whole value. An interrupted append starts again.
+A rename, a change inside a file, a restore and Python's puts of bytes and streams upload the whole value. An interrupted append starts again.
 An expiry reads the manifest of each retained version of the same upload, one after another. A resumed put keeps its record key, which therefore also decrypts the interrupted put's chunks.

@@ -75,6 +75,22 @@ The wait now belongs to the node and the set of replicas. `await_leases_once_for
 A wait per retired node would also cover other sets. It was not built: a witness states only how many replicas remain, not which, so its answer proves less for another set.
 A successor with other replicas, or with another candidate, therefore still waits again.
 
+## The wait starts at the retirement
+
+About one mass-loss seed in 200 still waited twice: for the successor of an uncertified move, or on a second candidate. The wait was a timer of the candidate, although what it measures
+is a fact about the directory nodes: for how long each has refused to renew. Each now records when its process learned of a retirement, and sends those ages beside its witness.
+The candidate takes each node's lowest age among the shard's retired replicas, and waits until half of the nodes exceed 1.1 periods.
+
+| Option | Result |
+|---|---|
+| A timer per retired node on the candidate | Covers moves, but neither a second candidate nor a restart |
+| Ages in the signed witness | A new stored format, although only the candidate reads them |
+| **Ages beside the witness** | Chosen. With all ages at zero, it is the earlier rule |
+
+A liar gains nothing from a false age: it could already give a witness and keep renewing the lease. The model has the new rule, and its mutation `date-by-oldest-witness` violates it.
+With zero ages, `await_leases_once_for_two_candidates` and `await_leases_once_for_uncertified_move` fail on 4 of 4 seeds. The earlier scenario had counted other labs' forced seals too.
+A restart of half of the directory nodes still repeats the wait for a candidate that has not started it.
+
 ## Counting labs
 
 Both majorities counted directory nodes, of which a lab has one to three. In a pool of 3, 3, 1, 1, 1, 1 and 1 nodes, five of the seven labs got no lease, and the simulator excused such runs.

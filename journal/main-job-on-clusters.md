@@ -89,7 +89,7 @@ labs with 3 to 26 machines, and 500 hosts that pause independently. So:
 
 ## The third run
 
-Code of `45e78611`, on 460 servers and 40 six-core clients, by load and then with the even layout. [The manual](../docs/reference/scale.md#3000-nodes) has the table. Against the second run, on other machines:
+Code of `45e78611`, on 460 servers and 40 six-core clients, by load and then with the even layout. Its [tables](#the-third-runs-tables) are below. Against the second run, on other machines:
 
 | Updates/s and layout | Owners within 250 ms | Put p50 / p99 | Puts refused | Packets; node CPU µs |
 |---|---|---|---|---|
@@ -121,3 +121,102 @@ These are the least busy 90% of the servers, with the even layout in the first t
   The short tick bought the slack at half load, and uses the CPU time that an outage needs. Fewer groups that are active at once, or ticks that lengthen with the replicas' load and not only the writer's, are untested.
 - **Moves do not stop.** Without any fault there were 2,379 terms in 90 s at 25,000/s, and 6,578 terms and 3,202 seals at 50,000/s. A seal costs about [0.2 s of CPU time](busy-owner.md), because every node of the lab and every directory node handles it.
 - **By load, the smallest labs saturate first.** Their three or four machines have seven to nine nodes each and the same share of replicas per node, and were 100% busy in the outage. The choice of labs ignores load, so those replicas cannot leave.
+
+## The questions for the release
+
+A fourth run, with fewer commit packets, fewer moves and calmer timers, had 56 to 58 owners within 250 ms up to 50,000 updates/s, in phases of one minute. The misses were single incidents of different owners.
+Nothing smaller has 500 hosts that pause independently. So, with the release's code and its default build:
+
+1. Over the target's three minutes, what is the highest rate at which all 60 owners meet 250 ms, and does a second run repeat it?
+2. What does the outage cost now, and what happens at 100,000 updates/s?
+3. On 22 separate machines: do the promises hold through real power losses, and what does a bulk load do to the small puts?
+
+## The release's runs
+
+[The manual](../docs/reference/scale.md#3000-nodes) has the tables. Both runs used one set of machines and the default build.
+
+**1. No rate had all 60 owners within 250 ms for three minutes.** We expected 30,000/s to pass and gave 40,000 even odds, from the fourth run's 56 to 58 owners. Instead 40,000 had 40 owners, and the 50,000 after it had 48.
+The hosts withheld 8 to 11% of the servers' time, against 3% in the fourth run, and up to 57% of a client's. Within one phase of run A the pool's p99 per 20 s fell from 290 to 194 ms at a constant rate.
+Owners failed by client: the four of one client had 548 to 663 ms, three of them with at most two terms. In run B at 25,000/s the only miss, 262 ms, was an owner of the most starved client.
+Selecting clients by a probe of 20 s did little: two with 0 and 5% in the probe then lost 50 and 44%.
+
+We cannot separate that from the code. After the fourth run, writers left slow machines sooner, to meet the simulator's 10 s, and terms at 50,000/s rose from 7 a second to 14 and 25.
+A run of both thresholds on one set of machines would decide it.
+
+**2. The collapses are gone, but the outage still misses its targets.**
+
+| | Third run | Release, A and B |
+|---|---|---|
+| 50,000/s: put p99; refused; owners | 1,163; 0.5%; 14 | 239 and 247; 0; 48 and 40 |
+| Packets; node CPU µs | 17; 2,594 | 14; 2,151 and 2,192 |
+| Outage: puts with a quorum refused | 8.4% | 0.5% and 1.7% |
+| Outage: further packets; evidence; complete tallies | 44%; 8.8 s; 15 | 16% and 15%; 2.2 and 3.9 s; 60 |
+| 100,000/s: saved; refused | 76,800; 23% | 99,500; 0.5% |
+| 50,000/s, from 5 s after that overload | timeout | No refusal, p99 933 ms |
+
+The layouts and the number of clients differ too, so not all of that is the code's.
+
+At 100,000/s the servers spend 22% in the nodes' own computing, 11% in their system calls and 36% outside them, with 13% withheld. With 11.6 packets and 1,561 µs per update against goals of 10 and 900,
+the next steps would be one head per group, and a read with fewer than eight packets.
+
+**3. On 22 machines** in two sites, the fault plan passed with the code of `44a9241c`: three single power losses, one of all 20 servers, and a partition between the sites, beside its own faults.
+It recorded 31,609 saved puts and 45,326 gets with no violation, and detected all 16 falsified records. The plan had not run since nodes stopped formatting empty directories, and first needed `node replace-disk`.
+A bulk load saturates those servers near 80 MB/s, and already at 19 MB/s the small puts' p99 is 1.6 times as long.
+
+## The third run's tables
+
+Release 0.5.0 at `45e78611`, on 460 one-core servers, with one run per layout. Latencies are in ms, and a refusal counts as 10 s.
+
+| Layout | Offered updates/s | Seconds | Put p50 / p99 | Owners within 250 | Slowest owner | Puts refused | Get / range p99 | Median CPU | Packets; node CPU µs per update |
+|---|---|---|---|---|---|---|---|---|---|
+| Even | 15,000 | 60 | 104 / 178 | 58 of 60 | 299 | 0 | 210 / 249 | 39% | 27; 4,764 |
+| | 25,000 | 90 | 107 / 210 | 58 | 286 | 0 | 243 / 274 | 48% | 21; 3,510 |
+| | 35,000 | 40 | 114 / 352 | 43 | 770 | 0 | 356 / 442 | 56% | 18; 2,943 |
+| By load | 25,000 | 60 | 107 / 200 | 57 | 430 | 0 | 245 / 278 | 50% | 22; 3,522 |
+| | 50,000 | 90 | 118 / 1,163 | 14 | timeout | 0.5% | 1,130 / 1,703 | 71% | 17; 2,594 |
+| | 50,000, with 10% of the nodes down, a retry storm and 60 forks | 25 | 196 / timeout | 0 | timeout | 9.4% | timeout | 86% | 25; 3,221 |
+| | 50,000, from 10 s after their restart | 20 | 157 / timeout | 0 | timeout | 3.6% | timeout | 84% | 20; 2,732 |
+| | 100,000, of which 76,800 were saved | 30 | 462 / timeout | 0 | timeout | 23% | timeout | 94% | 17; 1,909 |
+
+**The bottleneck is the CPU time that packets cost outside the nodes,** which is more than the nodes' own. A rise of the rate also has a tail of its own for 20 to 30 s, while groups divide.
+In the outage, 8.4% of the puts with a quorum were refused, evidence reached every lab within 8.8 s, and 15 of the 60 counts were complete.
+
+The joint checks found no violation in 39 million operations. One forked shard had not been resumed at the end of the outage's run, so that lab's records were not read back.
+On the idle pool, `jesper status` took 5.2 and 6.7 s, a new process's put 374 to 402 ms, and its get 295 to 418 ms. The fullest node held 8 to 12 times the mean, because shards this small count as equal for
+[balancing](../docs/internals/reconfiguration.md#balancing).
+
+Smaller pools of release 0.5.0, at the target's 17 to 18 updates/s per node, in four sites. No joint check found a violation.
+
+| Pool | Method |
+|---|---|
+| 360 nodes | One run with 20 labs on 60 one-core servers, at 6,600 updates/s, with the outage phases of `full-size.plan` and 20 forks |
+| 72 nodes | Three runs with 8 labs on [emulated machines](../docs/internals/benchmarks.md#a-wide-area-pool-on-one-machine) that shared eight cores of a busy host, and 60 forks |
+| 48 nodes | The same, with two runs per plan, and one with loss |
+
+```sh
+python3 benchmarks/wide_area.py target/release outage --servers 8 --labs 8 --nodes-per-server 9 --rate 150
+python3 benchmarks/wide_area.py target/release PLAN --servers 8 --labs 8 --nodes-per-server 6 --rate 100
+```
+
+In the outage, 10% of the nodes are down for 30 s, each task is resubmitted 5 to 10 times, and owners fork. Misses are bold.
+
+| Target | 360 nodes | 72 nodes |
+|---|---|---|
+| No refusal on an unforked shard with a quorum | None | None |
+| Their put p99 within 400 ms, from 5 s after the kill | 286 | 188 to 223 |
+| At most 25% more packets per update | 12%, and 19% in the first 5 s | **28 to 37%** |
+| Evidence at every lab within 5 s | 0.5 s | 0.5 s |
+| A read with a [barrier](../docs/reference/reads.md#reads-of-other-labs) within three round trips, 240 ms: p50 / p99 | 190 / **450** | 165 to 174 / **251 to 278** |
+| Every owner's put p99 within 250 ms, from 10 s after the restart | **14 of 20**; before the outage, 17 to 19 | 8, 8 and **4** of 8 |
+| Equal and complete counts, requested 10 s after the restart | Within 2 s | Within 1 s |
+| Shards without a quorum, against the prediction | 0.6%, against 1.25% | 0 to 2.5%, against 1.5% |
+
+A forked shard resumes only once all its replicas are up.
+
+| Plan | Target | 48 nodes |
+|---|---|---|
+| `site`: one site is cut off for 30 s | The other sites' puts within 400 ms, without a refusal | 188 and 196. Some tasks are refused, because their workers can be in that site |
+| | Every owner within 250 ms, from 10 s after the heal | All |
+| `steady --loss-percent 0.5` | Every owner within 400 ms | 196 |
+| `rolling`: a lab restarts a node every 4 s | That owner within 500 ms, without a refusal | 290 and **884** |
+| `growth`: from one shard per lab, with a thousandth of the size limits | Every owner within 250 ms, without a refusal | 221 and 219, after 10 s in which the connections open and the p99 is 390 |

@@ -433,3 +433,46 @@ The checker detected 20 of 20 planted errors, among them a lost write and a stal
 One further pool at 02d1dd38 is not counted: an invalid firewall rule ended its faults early. It had no violation, and was repeated with the same seed.
 
 Not covered: power losses, network delays, the release build, separate machines, wrong clocks, retirements, proxies, the erasure of removed labs, S3 and Python.
+
+## Repeated after batched writes, two deferred replicas and the shorter lease wait (2027-01-10)
+
+A fourth model, which wrote none of the code, extended the previous section's check. It used the test build, at load averages of 170 to 320 on 32 cores.
+
+| Commit | Pools | Operations | Saved writes | Faults | Losses or wrong answers | Refusals over 5 s after a fault |
+|---|---|---|---|---|---|---|
+| 6fdabef7 | 12 | 581,186 | 99,046 | 247 | None | 417 |
+| 8b58a4b3 | 13 | 447,372 | 75,670 | 223 | None | 81 |
+
+At 8b58a4b3, clients held about 8,300 batches of writes, and writers deferred about 59,000 messages. The new pools recorded:
+
+| Promise | Faults | What was recorded |
+|---|---|---|
+| Retired replicas stop voting before the seal | Four keep running in a partition with two clients, with a lease of 15 s; two later restart there | 2,187 answers until 14.1 s, the successor's first save at 20.8 s, and then 225 refusals |
+| The same, if the candidate restarts | Both of the owner's nodes are also killed, 6 s into the partition | 2,108 answers until 13.4 s, and the first save at 19.9 s |
+| Watermarks outlast a client's process | 270 kills of clients that share state directories, beside a liar and 26 faults. Every second process makes only stale reads | 6,520 such reads, none below an earlier answer, and 291 writes in flight at a kill |
+| Two deferred replicas change no answer | A round trip of 50 ms for TCP and UDP, 100 further callers and 16 faults | 4,125 saves, and about 2,200 selections of two replicas |
+| No client silently misses a lost write | Four of seven labs' disks are replaced while two labs lag | 27 lost writes, none missed silently. The two pools of eight labs lost none |
+
+The checker detected 20 of 20 planted errors at each commit, among them a lost write and a stale read. At 6fdabef7, it reported 1,742 wrong answers without the rule
+`await-lease-expiry`, and 6 stale reads when the state directory was deleted between processes.
+
+The late refusals fail the checker's progress rule, which was not changed:
+
+- All but one were in the pool with the delay, where the busy client shed its operations while the machine was saturated. With the same seed on eight cores of its own,
+  that pool had 11,538 saves, 24 faults and no violation.
+- One put of the record layer with `NotLive`, of a live key, waited for its timeout and ended with an unknown outcome, 13 s after the last fault. That is the
+  [result after a lost attempt](bugs/conditional-write-stalls-after-failover.md); the record does not show what lost this one.
+
+The first two pools with retirements are not counted. The driver's `node retire` bypassed the partition and told the replicas, its probe key changed the snapshots' counts,
+and it took the notice of an accepted loss for a failed recovery.
+
+Not covered: power losses, the release build, separate machines, wrong clocks, retirements at different times, trimming, moves of replicas for slowness, `--share-connections`
+(the load's callers do share their process's connections), S3 and Python.
+
+## Repeated after the last fixes
+
+At `44a9241c`, the 13 pools recorded 978,319 operations, 180,691 saved writes and 259 faults. The checker reported one tombstone that no write explained. The checker was wrong: a `restore` whose client was
+killed had undone a put by deleting the key, as documented, and the checker knew unfinished restorations only as live versions. With that case added, by a model that had also written product code, the record passes.
+
+Of the simulator's seeds 0 to 9,999, all but one passed. In seed 5403 a large put was still being delivered after 6 s, twice its timeout, while its writer reported progress. That restarts the timeout, which the
+simulator's wait does not allow for. We did not find out why the delivery was slow, and left the wait unchanged.

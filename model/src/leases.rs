@@ -25,6 +25,8 @@ pub enum Mutation {
     /// The wait starts once one directory node knows of the retirement.
     AcceptOneWitness,
     ShortenWait,
+    /// The wait starts when the first of the witnesses learned of the retirement.
+    DateByOldestWitness,
     /// Directory node 0 dates an answer by its arrival.
     DateAnswerByArrival,
     /// The replica dates its lease by its arrival.
@@ -40,14 +42,14 @@ pub enum Mutation {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct State {
     now: u8,
-    knows_retirement: [bool; MAX_NODE_COUNT],
+    /// Per directory node, when its process learned of the retirement.
+    learned_at: [Option<u8>; MAX_NODE_COUNT],
     /// Per directory node, the time of the request whose answer is in transit and does not list the replica.
     answers_in_transit: [Option<u8>; MAX_NODE_COUNT],
     confirmed_at: [Option<u8>; MAX_NODE_COUNT],
     /// The time of the replica's request, and the granted duration.
     grant_in_transit: Option<(u8, u8)>,
     expires_at: u8,
-    witnessed_at: Option<u8>,
 }
 
 /// A request that is delayed only dates its answer earlier, so requests arrive at once.
@@ -60,7 +62,6 @@ pub enum Action {
     Grant,
     ReceiveGrant,
     ReceiveOwnerAnswer,
-    CollectWitnesses,
 }
 
 impl Config {
@@ -77,9 +78,17 @@ impl Config {
         Some(if self.has_mutation(Mutation::GrantWholePeriod) { PERIOD } else { duration })
     }
 
+    /// A delayed answer or a restart only lowers an age, so the candidate sees each age at once.
     fn may_seal(&self, state: &State) -> bool {
         let wait = PERIOD - u8::from(self.has_mutation(Mutation::ShortenWait));
-        state.witnessed_at.is_some_and(|time| state.now >= time + wait)
+        let times = Vec::from_iter(state.learned_at.iter().flatten());
+        let old_count = times.iter().filter(|&&time| state.now >= time + wait).count();
+        let count = match self.mutation {
+            Some(Mutation::AcceptOneWitness) if old_count > 0 => self.directory_node_count,
+            Some(Mutation::DateByOldestWitness) if old_count > 0 => times.len(),
+            _ => old_count,
+        };
+        2 * count >= self.directory_node_count
     }
 }
 
@@ -93,7 +102,7 @@ impl Model for Config {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([AdvanceTime, Grant, ReceiveGrant, ReceiveOwnerAnswer, CollectWitnesses]);
+        actions.extend([AdvanceTime, Grant, ReceiveGrant, ReceiveOwnerAnswer]);
         actions.extend((0..self.directory_node_count).map(LearnRetirement));
         actions
             .extend((1..self.directory_node_count).flat_map(|index| [Answer(index), ReceiveAnswer(index)]));
@@ -104,9 +113,11 @@ impl Model for Config {
         let select_date = |mutation, sent_at| if self.has_mutation(mutation) { now } else { sent_at };
         match action {
             Action::AdvanceTime if now < MAX_TIME => next.now += 1,
-            Action::LearnRetirement(index) => next.knows_retirement[index] = true,
+            Action::LearnRetirement(index) if state.learned_at[index].is_none() => {
+                next.learned_at[index] = Some(now)
+            }
             Action::Answer(index)
-                if !state.knows_retirement[index] || self.has_mutation(Mutation::IgnoreRetiredKeys) =>
+                if state.learned_at[index].is_none() || self.has_mutation(Mutation::IgnoreRetiredKeys) =>
             {
                 next.answers_in_transit[index] = Some(now)
             }
@@ -114,7 +125,7 @@ impl Model for Config {
                 let sent_at = next.answers_in_transit[index].take()?;
                 next.confirmed_at[index] = Some(select_date(Mutation::DateAnswerByArrival, sent_at));
             }
-            Action::Grant if !state.knows_retirement[0] => {
+            Action::Grant if state.learned_at[0].is_none() => {
                 next.grant_in_transit = Some((now, self.compute_duration(state)?))
             }
             Action::ReceiveGrant => {
@@ -124,12 +135,6 @@ impl Model for Config {
             }
             Action::ReceiveOwnerAnswer if self.has_mutation(Mutation::RenewByOwner) => {
                 next.expires_at = now + PERIOD
-            }
-            Action::CollectWitnesses if state.witnessed_at.is_none() => {
-                let count = state.knows_retirement.iter().filter(|knows| **knows).count();
-                let is_enough = 2 * count >= self.directory_node_count
-                    || count > 0 && self.has_mutation(Mutation::AcceptOneWitness);
-                next.witnessed_at = Some(is_enough.then_some(now)?);
             }
             _ => return None,
         }

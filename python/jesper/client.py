@@ -86,7 +86,10 @@ class Client(BaseClient):
         metadata: dict[str, str] | None = None,
         receipt: FilePath | None = None,
     ) -> Saved:
-        """Saves the file at `path`. If it changes during the upload, raises `OSError` and saves nothing."""
+        """Saves the file at `path`. If it changes during the upload, raises `OSError` and saves nothing.
+
+        It continues an interrupted upload, and sends only the rest of a file that starts with the current value.
+        """
         return self._session.put_file(address, path, (if_version, if_absent, metadata), receipt).wait()
 
     def put_stream(

@@ -10,7 +10,7 @@ use jesper_client::{
 };
 use jesper_local_files::output_file::write_proof_file;
 use jesper_types::wire::Condition;
-use jesper_types::{LabId, hash_object};
+use jesper_types::{ClientConfig, LabId, hash_object};
 
 use crate::arguments::{ReadArgument, Slice, create_exclusion_error, define_arguments};
 use crate::batch::{Limiter, StartOrder};
@@ -20,6 +20,8 @@ use crate::results::{Extended, ObjectInfo, ObjectOutput, Pieces, Saved};
 
 pub struct Connection {
     pub client: Client,
+    /// For `put_file`. Each of its puts keeps a file open, and a transaction can stage more values than a process has files.
+    pub resuming_client: Client,
     pub lab_name: String,
     pub origins: OriginCache,
     pub limiter: Limiter,
@@ -45,15 +47,17 @@ impl Selection {
 }
 
 impl Connection {
-    pub fn new(client: Client) -> Self {
+    pub fn new(config: &ClientConfig) -> Result<Self> {
+        let client = Client::from_config(config)?;
         let lab_name = client.records().get_membership().get_lab_name(&client.lab());
-        Self {
+        Ok(Self {
+            resuming_client: client.clone().with_resumable_puts(config),
             client,
             lab_name,
             origins: Default::default(),
             limiter: Limiter::new(),
             snapshots: Default::default(),
-        }
+        })
     }
 
     pub async fn put_value(

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use jesper_client::{Client, ReadAddress, Visibility};
+use jesper_client::{ReadAddress, Visibility};
 use jesper_types::ClientConfig;
 use pyo3::prelude::*;
 
@@ -32,7 +32,7 @@ pub fn connect(config_path: PathBuf, timeout: Option<f64>) -> Result<Operation> 
     Ok(Operation::new(async move {
         let mut config = ClientConfig::load(&config_path)?;
         config.timeout = timeout.or(config.timeout);
-        Ok(Session(ProcessLocal::new(Arc::new(Connection::new(Client::from_config(&config)?)))))
+        Ok(Session(ProcessLocal::new(Arc::new(Connection::new(&config)?))))
     }))
 }
 

@@ -26,6 +26,11 @@ pub struct StagedWrite {
     value: Mutex<Option<(StagedValue, PutOptions)>>,
 }
 
+enum Source {
+    Pipe(pipe::Receiver),
+    File(Box<InputFile>),
+}
+
 impl StagedWrite {
     fn new(connection: Arc<Connection>, value: StagedValue, options: PutOptions) -> Self {
         Self { connection: ProcessLocal::new(connection), value: Mutex::new(Some((value, options))) }
@@ -66,8 +71,17 @@ impl Connection {
         options: PutOptions,
         receipt_path: Option<PathBuf>,
     ) -> Result<Extended<Saved>> {
-        let (value, _permit) = self.upload_file(&address, path, &options).await?;
-        self.finish_write(value.commit(options).await?.into_inner(), receipt_path).await
+        self.require_writable(&address)?;
+        let (client, key) = (&self.resuming_client, &address.key);
+        let save_value = async {
+            let (source, _permit) = self.open_source(path).await?;
+            Ok::<_, Failure>(match source {
+                Source::Pipe(reader) => client.put_stream(key, reader, options).await?,
+                Source::File(input) => input.save_value(client, key, options, |_| {}).await?,
+            })
+        };
+        let saved = Box::pin(save_value).await.map_err(|failure| failure.with_path(path))?;
+        self.finish_write(saved.into_inner(), receipt_path).await
     }
 
     pub async fn stage_file(
@@ -76,7 +90,16 @@ impl Connection {
         path: PathBuf,
         options: PutOptions,
     ) -> Result<StagedWrite> {
-        let (value, _) = self.upload_file(&address, &path, &options).await?;
+        self.require_writable(&address)?;
+        let (client, key) = (&self.client, &address.key);
+        let stage_value = async {
+            let (source, _permit) = self.open_source(&path).await?;
+            Ok::<_, Failure>(match source {
+                Source::Pipe(reader) => client.stage_stream(key, reader, &options).await?,
+                Source::File(input) => input.stage_value(client, key, &options, |_| {}).await?,
+            })
+        };
+        let value = stage_value.await.map_err(|failure| failure.with_path(&path))?;
         Ok(StagedWrite::new(self, value, options))
     }
 
@@ -98,25 +121,14 @@ impl Connection {
         Ok((StagedWrite::new(self, value, options), object.info.header.version))
     }
 
-    async fn upload_file(
-        &self,
-        address: &Address,
-        path: &Path,
-        options: &PutOptions,
-    ) -> Result<(StagedValue, SemaphorePermit<'_>)> {
-        self.require_writable(address)?;
-        let stage_value = async {
-            let metadata = tokio::fs::metadata(path).await?;
-            let permit = self.limiter.admit_transfer(metadata.len()).await;
-            // A fork waits for all blocking threads, and its child may be the pipe's writer.
-            if metadata.file_type().is_fifo() {
-                let reader = pipe::OpenOptions::new().open_receiver(path)?;
-                return Ok((self.client.stage_stream(&address.key, reader, options).await?, permit));
-            }
-            let path = path.to_owned();
-            let input = spawn_blocking(move || InputFile::open(&path)).await??;
-            Ok::<_, Failure>((input.stage_value(&self.client, &address.key, options, |_| {}).await?, permit))
-        };
-        stage_value.await.map_err(|failure| failure.with_path(path))
+    async fn open_source(&self, path: &Path) -> Result<(Source, SemaphorePermit<'_>)> {
+        let metadata = tokio::fs::metadata(path).await?;
+        let permit = self.limiter.admit_transfer(metadata.len()).await;
+        // A fork waits for all blocking threads, and its child may be the pipe's writer.
+        if metadata.file_type().is_fifo() {
+            return Ok((Source::Pipe(pipe::OpenOptions::new().open_receiver(path)?), permit));
+        }
+        let path = path.to_owned();
+        Ok((Source::File(spawn_blocking(move || InputFile::open(&path)).await??.into()), permit))
     }
 }

@@ -142,7 +142,8 @@ class Machine:
         if arguments.joint_check_port is not None:
             options["history"] = self.history_directory
         return subprocess.Popen(
-            ["jesper-bench", "phases", plan_path, *(f"--{name}={value}" for name, value in options.items())]
+            ["jesper-bench", "phases", plan_path, *(f"--{name}={value}" for name, value in options.items())],
+            env={"JESPER_SHARE_CONNECTIONS": "true", **os.environ},
         )
 
     def list_outages(self) -> list[Phase]:

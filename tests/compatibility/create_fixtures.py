@@ -62,7 +62,9 @@ class Fixture:
     def replace_disks(self, nodes: list[str]) -> None:
         for node in nodes:
             self.workspace.stop_node(node, signal.SIGKILL)
-            shutil.rmtree(self.workspace.get_node_directory(node) / "data")
+            data_directory = self.workspace.get_node_directory(node) / "data"
+            shutil.rmtree(data_directory)
+            data_directory.mkdir()
         self.run_command("dev up --dir pool --detach")
 
     def wait_for_repair(self, *permanent_problems: str) -> None:
@@ -263,6 +265,73 @@ def populate_forced_seal_pool(fixture: Fixture, _host: str) -> None:
     fixture.record_rows("ls lab-00:raw/")
 
 
+def write_trimmed_history(fixture: Fixture) -> None:
+    address = "lab-00:short/counter"
+    fixture.run_command("namespace create short --shared")
+    for index in range(LONG_HISTORY_LENGTH):
+        fixture.put_value(address, is_retained=index == LONG_HISTORY_LENGTH - 1)
+    fixture.run_command(f"get {address} --version 5 --proof files/version.proof")
+    # Only versions that are ten minutes old are trimmed, so the pool continues one day later.
+    fixture.run_command("dev down --dir pool")
+    os.environ["FAKETIME"] = "-1094d"
+    fixture.run_command("dev up --dir pool --detach")
+    fixture.run_command("namespace retention short 1s")
+
+    def is_trimmed() -> bool:
+        fixture.workspace.try_command("gc")
+        return bool(fixture.workspace.read_rows(f"history {address}")[0]["trimmed_before"] == LONG_HISTORY_LENGTH)
+
+    wait_until("the replaced versions are trimmed", is_trimmed)
+    fixture.run_command(f"history {address} --proof files/trimmed.proof")
+    fixture.expect_failure(f"get {address} --version 5", 3)
+
+
+def write_appended_values(fixture: Fixture) -> None:
+    pattern, path = "appended\n", fixture.workspace.directory / "appended"
+    for namespace in ["raw", "granted"]:
+        for version, size in enumerate([2 * MIB + 17, 2 * MIB + 5000], start=1):
+            path.write_bytes(build_value(pattern, size))
+            fixture.run_command(f"put appended lab-00:{namespace}/data/appended")
+            command = f"get lab-00:{namespace}/data/appended --version {version}"
+            fixture.expect_value({"pattern": pattern, "size": size}, command, "lab-01")
+    path.unlink()
+    fixture.expect_failure("get lab-00:granted/data/appended", 8, "lab-02")
+
+
+def populate_additions_pool(fixture: Fixture, _host: str) -> None:
+    """Writes what format 5 has added."""
+    (fixture.workspace.directory / "files").mkdir()
+    for arguments in ["create raw --shared", "create granted"]:
+        fixture.run_command(f"namespace {arguments}")
+    for arguments in ["grant granted lab-01", "grant granted lab-02", "revoke granted lab-02"]:
+        fixture.run_command(f"namespace {arguments} --lab-dir pool/lab-00")
+    fixture.run_command("pool amend --tier 0,3GB,300 -o files/amendment.toml --lab-dir pool/lab-00")
+    fixture.run_command("pool sign files/amendment.toml --lab-dir pool/lab-01")
+    write_appended_values(fixture)
+    fixture.expect_value(fixture.put_value("lab-00:raw/data/cited"), "get lab-00:raw@paper/data/cited", "lab-03")
+    fixture.run_command("snapshot create paper --namespace raw --prefix data/")
+    fixture.run_command("snapshot export paper -o files/paper.snapshot")
+    submit = "job submit --wait --output-prefix lab-00:raw"
+    fixture.run_command(f"{submit}/first/ --name first --input lab-00:raw@paper/data/cited --wrap 'printf one > out'")
+    fixture.run_command(f"{submit}/next/ --name next --after first --each lab-00:raw/first/ --wrap 'printf two > out'")
+    fixture.expect_value({"pattern": "one", "size": 3}, "get lab-00:raw/first/0/out")
+    write_trimmed_history(fixture)
+    fixture.wait_for_repair()
+
+    for name in ["version.proof", "trimmed.proof", "paper.snapshot"]:
+        fixture.record_rows(f"verify files/{name} --pool pool/pool.toml")
+    for command in [
+        "history lab-00:short/counter",
+        "ls lab-00:raw/",
+        "ls lab-00:raw@paper/",
+        "namespace grants granted",
+        "pool settings",
+        "job status next",
+        "job results next",
+    ]:
+        fixture.record_rows(command)
+
+
 def filter_archive_entry(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     is_process_file = Path(entry.name).name in {"node.log", "node.pid"}
     return None if is_process_file else entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
@@ -305,6 +374,7 @@ def main() -> None:
     create_fixture(binary, arguments.output_directory / "main", f"{subnet}.11", populate_main_pool)
     output_path = arguments.output_directory / "forced-seal"
     create_fixture(binary, output_path, f"{subnet}.12", populate_forced_seal_pool, "--lab-sites 0,2,4")
+    create_fixture(binary, arguments.output_directory / "additions", f"{subnet}.13", populate_additions_pool)
 
 
 if __name__ == "__main__":

@@ -120,6 +120,10 @@ class NodeSupervisor:
             data.rename(temporary)
             if fault.kind == FaultKind.RESTORE_DISK:
                 backup.rename(data)
+        if fault.kind in (FaultKind.EMPTY_DISK, FaultKind.DAMAGE_DISK):
+            data.mkdir(exist_ok=True)
+            command = [str(self.programs.new_directory / "jesper"), "node", "replace-disk", f"--dir={self.directory}"]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         return True
 
     def record_event(self, name: str, **fields: object) -> None:

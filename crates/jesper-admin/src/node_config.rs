@@ -31,7 +31,7 @@ pub struct NodeConfig {
     pub metrics_address: Option<SocketAddr>,
     /// The node refuses writes when its store has this size.
     pub disk_limit_bytes: Option<u64>,
-    /// The most that the node sends as a relay of other labs' large values. The default is 250 MB a second.
+    /// The most that the node sends as a relay of other labs' large values. The default is 400 MB a second.
     pub relay_bytes_per_second: Option<u64>,
     /// By another node's published `HOST:PORT`, the one to dial instead.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -117,9 +117,7 @@ impl PoolExecutor {
             }
             Action::Equivocate(put) => Box::pin(self.forks.inject_fork(client.records(), line, put)).await?,
             Action::Resume { namespace, key } => {
-                let key = Key::new(namespace, key)?;
-                let location = Box::pin(client.records().locate(owner, key.as_bytes())).await?;
-                Box::pin(client.records().resume_shard(&location.shard)).await?;
+                Box::pin(self.forks.resume_shard(client.records(), &Key::new(namespace, key)?)).await?
             }
             Action::Task { task, worker, .. } => {
                 let attempt = Attempt::new_trivial(task, self.pool.get_client(*worker)?.lab());

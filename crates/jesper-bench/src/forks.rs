@@ -11,7 +11,7 @@ use jesper_tree::log::MerkleLog;
 use jesper_types::wire::{Refusal, Request, Response};
 use jesper_types::{
     Commit, CommitBody, Descriptor, Evidence, Hash, Head, HeadKind, Key, LabId, Mutation, NodeId, Operation,
-    RecordCounter, RecordHeader, SecretKey, Term, Timestamp,
+    RecordCounter, RecordHeader, SecretKey, Shard, Term, Timestamp,
 };
 use parking_lot::Mutex;
 
@@ -42,7 +42,7 @@ pub struct ForkInjector {
 
 struct InjectedFork {
     line: TraceLine,
-    descriptor: Descriptor,
+    shard: Arc<Shard>,
     term: Term,
     deadline_us: Timestamp,
     /// Labs that have been running ever since the fork and have not shown its evidence yet.
@@ -121,12 +121,30 @@ impl ForkInjector {
         }
         self.forks.lock().push(InjectedFork {
             line: line.clone(),
-            descriptor: descriptor.clone(),
+            shard: page.shard.clone(),
             term,
             deadline_us: get_time_us() + MAX_EVIDENCE_DELAY_US,
             waiting_labs: client.get_membership().list_labs().map(|lab| lab.id).collect(),
             evidence_times: Vec::new(),
         });
+        Ok(())
+    }
+
+    /// Resumes the shard that holds `key`. A fork stops all successors of the forked shard, not only that one.
+    pub async fn resume_shard(&self, client: &RecordClient, key: &Key) -> Result<()> {
+        let is_match = |fork: &&InjectedFork| {
+            fork.shard.descriptor.owner == client.lab()
+                && fork.shard.descriptor.range.contains(key.as_bytes())
+        };
+        let forked_shard = self.forks.lock().iter().rfind(is_match).map(|fork| fork.shard.clone());
+        let current_shard = client.locate(client.lab(), key.as_bytes()).await?.shard;
+        let range = &forked_shard.as_ref().unwrap_or(&current_shard).descriptor.range;
+        if *range == current_shard.descriptor.range {
+            return Ok(client.resume_shard(&current_shard).await?);
+        }
+        for shard in client.list_shards(client.lab(), range).await? {
+            client.resume_shard(&shard).await?;
+        }
         Ok(())
     }
 
@@ -201,7 +219,7 @@ impl ForkInjector {
                     evidence
                         .get(id)
                         .and_then(Evidence::as_fork)
-                        .is_some_and(|proved| proved.stops_shard(&fork.descriptor, fork.term))
+                        .is_some_and(|proved| proved.stops_shard(&fork.shard.descriptor, fork.term))
                 };
                 let time = answers
                     .iter()

@@ -126,6 +126,8 @@ pub async fn run_phases(arguments: Arguments) -> Result<Report> {
     let failure_count = results.iter().filter(|result| result.is_err()).count();
     let mut history = Vec::from_iter(results.into_iter().flatten().flatten());
     let mut report = Report::default();
+    // A resumption needs all five replicas, so an outage or an overload can outlast its phase's retries.
+    complete_tasks(&executor, &mut history).await;
     let ranges = list_written_ranges(&history);
     report.add_violations(read_back_ranges(&executor, ranges, &mut history).await);
     let options = CheckOptions { partial: arguments.parts > 1, ..CheckOptions::default() };
@@ -269,9 +271,11 @@ async fn count_shards_and_groups(observer: &RecordClient) -> Result<(usize, usiz
 /// may have preceded their evidence.
 async fn complete_tasks(executor: &Arc<PoolExecutor>, history: &mut Vec<HistoryLine>) -> TaskCounts {
     let mut known_tasks = list_accepted_tasks(history);
+    let mut known_keys = BTreeSet::new();
     let pending = history.iter().map(|entry| &entry.trace).filter(|line| match &line.action {
         Action::Task { task, .. } => known_tasks.insert(task),
-        action => matches!(action, Action::Resume { .. }),
+        Action::Resume { namespace, key } => known_keys.insert((line.lab, namespace, key)),
+        _ => false,
     });
     let pending = Vec::from_iter(pending.cloned());
     let (retries, failed) = run_until_answered(executor, pending.into_iter(), RETRY_CONCURRENCY).await;

@@ -35,6 +35,11 @@ pub struct PoolOptions {
     /// Threads that run the clients [default: two fifths of the cores, or about one per lab in a fast open loop]
     #[arg(long)]
     pub threads: Option<std::num::NonZeroU8>,
+    /// A lab's threads share one connection per node, as clones of a client do. That saves the nodes packets, and costs
+    /// this process CPU time, so use it when the nodes run on other machines
+    // See journal/client-packets.md.
+    #[arg(long, env = "JESPER_SHARE_CONNECTIONS")]
+    pub share_connections: bool,
 }
 
 pub struct Pool {
@@ -95,10 +100,11 @@ impl Pool {
         })
     }
 
-    /// Returns the client of `lab` whose connections belong to the calling thread.
+    /// Returns the client of `lab` for the calling thread.
     pub fn get_thread_client(&self, lab: usize) -> Result<&Client> {
         let main_client = self.get_client(lab)?;
-        let Some(thread_index) = get_thread_index() else { return Ok(main_client) };
+        let thread_index = get_thread_index().filter(|_| !self.thread_counts.shares_connections);
+        let Some(thread_index) = thread_index else { return Ok(main_client) };
         Ok(self.thread_clients[thread_index][lab].get_or_init(|| {
             main_client.clone().with_records(create_identity(main_client.records(), &self.configs[lab]))
         }))
@@ -214,7 +220,9 @@ impl Pool {
         let configs = lab_indexes.map(|index| ClientConfig::load(&dev_pool.get_client_config_path(index)));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         let core_count = std::thread::available_parallelism()?.get();
-        let thread_counts = ThreadCounts::new(options.threads.map(|count| count.get().into()), core_count);
+        let mut thread_counts =
+            ThreadCounts::new(options.threads.map(|count| count.get().into()), core_count);
+        thread_counts.shares_connections = options.share_connections;
         let first = RecordClient::new(membership, configs[0].lab, &configs[0].secret_key)
             .with_timeout(options.timeout);
         let create_client = |config| {

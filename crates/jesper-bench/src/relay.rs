@@ -14,6 +14,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use serde::Deserialize;
 
 const MAX_PACKET_BYTES: usize = 1 << 16;
+/// A machine drops the packets that would wait for longer.
+const MAX_MACHINE_QUEUE: Duration = Duration::from_secs(2);
 const ETHERNET_HEADER_BYTES: usize = 14;
 /// The last byte of an IPv4 packet's destination address, which is the receiver's index.
 const DESTINATION_OFFSET: usize = 19;
@@ -42,16 +44,25 @@ struct Machine {
     descriptor: RawFd,
     site: usize,
     uplink: Option<usize>,
+    /// The time that each packet to or from the machine takes in its one queue, as in a tunnel in user space.
+    #[serde(default)]
+    packet_time_us: u64,
+    #[serde(skip)]
+    queue: Queue,
 }
 
-/// A drop-tail queue for all packets that its machines send to other machines.
+/// When a drop-tail queue will be empty.
+#[derive(Default)]
+struct Queue(Mutex<Option<Instant>>);
+
+/// One queue for all packets that its machines send to other machines.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Uplink {
     rate_mbit: f64,
     queue_ms: u64,
     #[serde(skip)]
-    idle_at: Mutex<Option<Instant>>,
+    queue: Queue,
 }
 
 /// Runs a thread per machine until the process is killed or a device fails.
@@ -104,6 +115,7 @@ impl Network {
     fn schedule_packet(&self, source: usize, packet: &[u8], now: Instant) -> Option<Instant> {
         let destination = packet.get(DESTINATION_OFFSET).filter(|_| packet[0] >> 4 == 4)?;
         let (sender, receiver) = (&self.machines[source], self.machines.get(usize::from(*destination))?);
+        let now = sender.enqueue_packet(now)?.max(receiver.enqueue_packet(now)?);
         let departure = match sender.uplink.filter(|_| sender.uplink != receiver.uplink) {
             Some(index) => self.uplinks[index].enqueue_packet(packet.len(), now)?,
             None => now,
@@ -115,14 +127,28 @@ impl Network {
     }
 }
 
+impl Machine {
+    fn enqueue_packet(&self, now: Instant) -> Option<Instant> {
+        match self.packet_time_us {
+            0 => Some(now),
+            time_us => self.queue.enqueue_packet(now, Duration::from_micros(time_us), MAX_MACHINE_QUEUE),
+        }
+    }
+}
+
 impl Uplink {
-    /// Returns when the packet has left the queue, or `None` if the queue is full.
     fn enqueue_packet(&self, length: usize, now: Instant) -> Option<Instant> {
-        let mut idle_at = self.idle_at.lock();
-        let start = idle_at.map_or(now, |time| time.max(now));
         let seconds = (length + ETHERNET_HEADER_BYTES) as f64 * 8.0 / (self.rate_mbit * 1e6);
-        (start - now < Duration::from_millis(self.queue_ms))
-            .then(|| *idle_at.insert(start + Duration::from_secs_f64(seconds)))
+        self.queue.enqueue_packet(now, Duration::from_secs_f64(seconds), Duration::from_millis(self.queue_ms))
+    }
+}
+
+impl Queue {
+    /// Returns when a packet that takes `duration` has left the queue, or `None` if it would wait for `max_wait`.
+    fn enqueue_packet(&self, now: Instant, duration: Duration, max_wait: Duration) -> Option<Instant> {
+        let mut idle_at = self.0.lock();
+        let start = idle_at.map_or(now, |time| time.max(now));
+        (start - now < max_wait).then(|| *idle_at.insert(start + duration))
     }
 }
 
@@ -154,5 +180,8 @@ mod tests {
         assert_eq!(routes.map(|route| get_delay_ms(&network, route)), expected);
         network.loss_share = 1.0;
         assert_eq!([(2, 0), (2, 3)].map(|route| get_delay_ms(&network, route)), [Some(1), None]);
+        network.machines[2].packet_time_us = 800_000;
+        let delays = [(2, 0), (2, 1), (2, 0), (2, 1)].map(|route| get_delay_ms(&network, route));
+        assert_eq!(delays, [Some(801), Some(1601), Some(2401), None]);
     }
 }

@@ -1,4 +1,4 @@
-//! The threads that run the clients. Each has its own single-threaded runtime and its own connections.
+//! The threads that run the clients. Each has its own single-threaded runtime and, by default, its own connections.
 //!
 //! An operation then never crosses threads, and a busy thread writes all of its requests to a node at once. On a
 //! shared work-stealing runtime, wake-ups and lock contention cost more than verification.
@@ -48,6 +48,8 @@ pub struct ThreadCounts {
     pub paced: usize,
     /// The paced threads that do not make the labs' slices smaller. With them, two light labs need not share a thread.
     spare: usize,
+    /// No thread is then paced, because its sleep would delay the other threads' requests and replies.
+    pub shares_connections: bool,
 }
 
 /// Dropping it stops the threads.
@@ -88,7 +90,12 @@ impl ThreadCounts {
     pub fn new(requested_count: Option<usize>, core_count: usize) -> Self {
         let unpaced = requested_count.unwrap_or(core_count * 2 / 5);
         let spare = if requested_count.is_none() { 3 * unpaced } else { 0 };
-        Self { unpaced, paced: requested_count.unwrap_or(5 * unpaced) + spare, spare }
+        Self {
+            unpaced,
+            paced: requested_count.unwrap_or(5 * unpaced) + spare,
+            spare,
+            shares_connections: false,
+        }
     }
 }
 
@@ -117,7 +124,8 @@ impl ThreadAssignment {
     pub fn from_trace(trace: impl Iterator<Item = TraceLine>, counts: ThreadCounts) -> Self {
         let sample = Vec::from_iter(trace.take(SAMPLE_LINE_COUNT));
         let seconds = sample.last().map_or(0, |line| line.at_us) as f64 / 1e6;
-        let is_paced = sample.len() as f64 > MIN_PACED_RATE * counts.unpaced.max(1) as f64 * seconds;
+        let is_paced = !counts.shares_connections
+            && sample.len() as f64 > MIN_PACED_RATE * counts.unpaced.max(1) as f64 * seconds;
         let thread_count = if is_paced { counts.paced } else { counts.unpaced }.max(1);
         let mut labs = BTreeMap::<usize, (f64, bool)>::new();
         for line in &sample {

@@ -3,7 +3,7 @@
 mod mappings;
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Seek};
+use std::io::{self, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -30,17 +30,6 @@ pub struct InputFile {
     pub metadata: Metadata,
     /// The checksum before the first read, if a write may leave the timestamps unchanged.
     checksum: Option<blake3::Hash>,
-}
-
-struct HashingReader {
-    file: File,
-    hasher: blake3::Hasher,
-}
-
-impl Read for HashingReader {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read(buffer).inspect(|&length| _ = self.hasher.update(&buffer[..length]))
-    }
 }
 
 impl InputFile {
@@ -86,8 +75,23 @@ impl InputFile {
         options: &PutOptions,
         inspect: impl FnMut(&[u8]),
     ) -> Result<StagedValue> {
-        let reader = InspectReader::new(tokio::fs::File::from_std(self.file.try_clone()?), inspect);
-        self.discard_if_modified(client.stage_stream(key, reader, options).await?).await
+        self.discard_if_modified(client.stage_stream(key, self.create_reader(inspect)?, options).await?).await
+    }
+
+    /// Saves the rest of the file under `key`, as an append if possible. `record_progress` gets each count of bytes sent.
+    pub async fn save_value(
+        &self,
+        client: &Client,
+        key: &Key,
+        options: PutOptions,
+        record_progress: impl Fn(u64),
+    ) -> Result<Saved> {
+        let append = self.try_save_as_append(client, key, |_| options.clone(), &record_progress);
+        if let Some((saved, _)) = Box::pin(append).await? {
+            return Ok(saved);
+        }
+        let staged = self.stage_value(client, key, &options, |bytes| record_progress(bytes.len() as u64));
+        Ok(staged.await?.commit(options).await?)
     }
 
     /// Saves the rest of the file under `key` if that starts with the key's current value, and uploads only the remainder.
@@ -104,12 +108,11 @@ impl InputFile {
         }
         let (position, mut hasher) = ((&self.file).stream_position()?, Box::new(blake3::Hasher::new()));
         // A put needs neither the read permission nor a readable value.
-        if let Ok(Some((object, prefix_hasher))) = self.find_prefix(client, key).await {
-            *hasher = prefix_hasher;
-            let reader = InspectReader::new(tokio::fs::File::from_std(self.file.try_clone()?), |bytes| {
+        if let Ok(Some(object)) = self.find_prefix(client, key, &mut hasher).await {
+            let reader = self.create_reader(|bytes| {
                 hasher.update(bytes);
                 record_progress(bytes.len() as u64);
-            });
+            })?;
             if let Some(staged) = object.stage_append(reader).await? {
                 match self.discard_if_modified(staged).await?.commit(build_options(hasher.finalize())).await {
                     Err(ObjectError::Record(Error::Conflict { .. })) => {}
@@ -121,22 +124,24 @@ impl InputFile {
         Ok(None)
     }
 
-    /// Returns the current version of `key` and a hasher of its value, if the file continues with that.
+    /// Returns the current version of `key` if the file continues with its value, which `hasher` then has received.
     async fn find_prefix(
         &self,
         client: &Client,
         key: &Key,
-    ) -> ObjectResult<Option<(Object, blake3::Hasher)>> {
+        hasher: &mut blake3::Hasher,
+    ) -> ObjectResult<Option<Object>> {
         let object = client.get(client.lab(), key).await?;
         if object.info.size > self.metadata.len() {
             return Ok(None);
         }
-        let mut reader = HashingReader { file: self.file.try_clone()?, hasher: blake3::Hasher::new() };
-        let runtime = tokio::runtime::Handle::current();
-        let compare = move || {
-            Ok(runtime.block_on(object.is_prefix_of(&mut reader))?.then_some((object, reader.hasher)))
-        };
-        tokio::task::spawn_blocking(compare).await.map_err(io::Error::from)?
+        let reader = self.create_reader(|bytes| _ = hasher.update(bytes))?;
+        Ok(object.is_prefix_of(reader).await?.then_some(object))
+    }
+
+    /// The reader shares the file's position, and passes each piece to `inspect`.
+    fn create_reader<F: FnMut(&[u8])>(&self, inspect: F) -> io::Result<InspectReader<tokio::fs::File, F>> {
+        Ok(InspectReader::new(tokio::fs::File::from_std(self.file.try_clone()?), inspect))
     }
 
     async fn discard_if_modified(&self, staged: StagedValue) -> Result<StagedValue> {

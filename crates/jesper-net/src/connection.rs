@@ -57,7 +57,7 @@ pub(crate) async fn run_connection(
     guard: LinkGuard,
 ) {
     let is_dialer = guard.lane.is_some();
-    let sequencer = Sequencer::new(Instant::now(), session.round_trip);
+    let sequencer = Sequencer::new(Instant::now(), session.round_trip, guard.shared.mean_delay.clone());
     let mut connection = Connection {
         path_setup: datagram_source.map(|source| (session.datagram_secrets, source)),
         stream: SecureStream::new(socket, session, guard.shared.counters.clone()),
@@ -147,11 +147,16 @@ impl Connection {
 
     /// Reads and writes until both would block. Ready means that work remains after a quantum or before a move.
     fn poll_quantum(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
-        let mut read_bytes = 0;
+        let (mut read_bytes, had_hello) = (0, self.dispatcher.has_hello);
         while read_bytes < IO_QUANTUM_BYTES {
             let consume = |plaintext: &[u8]| self.decoder.decode_input(plaintext, &mut self.dispatcher);
             let Poll::Ready(length) = self.stream.poll_read(context, consume)? else { break };
             read_bytes += length;
+        }
+        if self.dispatcher.has_hello
+            && !(had_hello || self.dispatcher.is_dialer || self.dispatcher.is_control_lane)
+        {
+            self.stream.widen_receive_window();
         }
         if self.dispatcher.next_runtime.is_some() {
             return Poll::Ready(Ok(()));
@@ -212,8 +217,12 @@ impl Connection {
             };
         }
         let Some(path) = &mut self.path else { return Ok(0) };
-        let byte_count = path.receive_datagrams(waker, &self.stream, &mut self.dispatcher.sequencer)?;
         let now = Instant::now();
+        // After a pause of this process, the timer can run before the task that reads the socket.
+        if self.dispatcher.sequencer.is_reply_overdue(now) {
+            path.drain_socket();
+        }
+        let byte_count = path.receive_datagrams(waker, &self.stream, &mut self.dispatcher.sequencer)?;
         while let Some(frames) = self.dispatcher.sequencer.take_frames(now)? {
             self.dispatcher.dispatch_whole_frames(&frames)?;
         }

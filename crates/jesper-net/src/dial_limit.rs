@@ -30,6 +30,8 @@ pub(crate) struct DialLimit {
     /// By the address of the link.
     links: Mutex<foldhash::HashMap<usize, (Arc<Link>, Lane)>>,
     dial_queue: tokio::sync::Mutex<()>,
+    /// Each dial in `dial_queue` holds a clone.
+    queued_dials: Arc<()>,
     release: Notify,
 }
 
@@ -41,8 +43,8 @@ pub(crate) struct DialPermit {
 
 impl DialLimit {
     pub fn new(get_max_open_files: fn() -> u64, inherited_count: u64) -> Self {
-        let (links, dial_queue, release) = Default::default();
-        Self { get_max_open_files, inherited_count, links, dial_queue, release }
+        let (links, dial_queue, queued_dials, release) = Default::default();
+        Self { get_max_open_files, inherited_count, links, dial_queue, queued_dials, release }
     }
 
     pub fn get_process_limit() -> Arc<Self> {
@@ -60,10 +62,19 @@ impl DialLimit {
 
     /// Waits until `link` may open a socket. At the limit it instead closes `link` once no request waits for that.
     pub async fn acquire_permit(self: &Arc<Self>, link: &Arc<Link>, lane: Lane) -> Option<DialPermit> {
-        let _first_in_queue = self.dial_queue.lock().await;
         let file_count = (self.get_max_open_files)().saturating_sub(self.inherited_count);
         let max_socket_count = (file_count - RESERVED_FILE_COUNT.min(file_count / 2)).max(1);
         let (link_address, mut has_evicted) = (Arc::as_ptr(link).addr(), false);
+        // In the queue, each dial waits until the previous one's runtime polls it (journal/bugs/dial-convoy.md).
+        if let mut links = self.links.lock()
+            && (links.len() as u64) < max_socket_count
+            && Arc::strong_count(&self.queued_dials) == 1
+        {
+            links.insert(link_address, (link.clone(), lane));
+            return Some(DialPermit { limit: self.clone(), link_address });
+        }
+        let _queued_dial = self.queued_dials.clone();
+        let _first_in_queue = self.dial_queue.lock().await;
         while self.links.lock().len() as u64 >= max_socket_count {
             if link.evict(None) {
                 return None;
@@ -101,6 +112,9 @@ pub fn get_max_open_files() -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
     use tokio::time::Instant;
 
     use super::*;
@@ -117,6 +131,19 @@ mod tests {
         });
         tokio::time::sleep(Duration::from_millis(1)).await;
         (link, response)
+    }
+
+    #[test]
+    fn concurrent_dials_below_the_limit_never_wait_for_each_other() {
+        let limit = Arc::new(DialLimit::new(|| 1 << 20, 0));
+        let acquire_permits = || {
+            let link = Link::new(Arc::default());
+            for _ in 0..50_000 {
+                let mut acquisition = pin!(limit.acquire_permit(&link, Lane::Control));
+                assert!(acquisition.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready());
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(acquire_permits))));
     }
 
     #[tokio::test(start_paused = true)]

@@ -115,15 +115,17 @@ impl Endpoint {
         lane: Lane,
         request: &impl BorshSerialize,
     ) -> PendingResponse {
-        let slot_key = (target.peer, lane);
-        loop {
-            let target = Target { peer: target.peer, address: &target.address };
-            match self.get_or_dial_link(target, lane).and_then(|link| link.send_request(request)) {
-                // The evicted link's task has not run yet.
-                Err(NetError::Evicted) => self.shared.remove_closed_link(slot_key),
-                result => return result.unwrap_or_else(PendingResponse::from_error),
-            }
-        }
+        self.send_on_link(target, lane, |link| link.send_request(request))
+    }
+
+    /// As [`Self::send_request`], but in a steady stream of slow requests it waits up to 10 ms to share a packet.
+    pub fn send_batched_request(
+        &self,
+        target: Target<impl Display>,
+        lane: Lane,
+        request: &impl BorshSerialize,
+    ) -> PendingResponse {
+        self.send_on_link(target, lane, |link| link.send_batched_request(request))
     }
 
     /// Starts a dial unless there is a link. A later frame reports its failure.
@@ -198,12 +200,30 @@ impl Endpoint {
             transfer_clock,
             version_mismatch_logged_at,
             dialer_sockets: DialerSockets::default(),
+            mean_delay: Arc::default(),
             resolver: Resolver::default(),
             routing: Routing::default(),
             instance_id,
             slots,
         };
         Self { shared: Arc::new(shared) }
+    }
+
+    fn send_on_link(
+        &self,
+        target: Target<impl Display>,
+        lane: Lane,
+        send_request: impl Fn(Arc<Link>) -> Result<PendingResponse, NetError>,
+    ) -> PendingResponse {
+        let slot_key = (target.peer, lane);
+        loop {
+            let target = Target { peer: target.peer, address: &target.address };
+            match self.get_or_dial_link(target, lane).and_then(&send_request) {
+                // The evicted link's task has not run yet.
+                Err(NetError::Evicted) => self.shared.remove_closed_link(slot_key),
+                result => return result.unwrap_or_else(PendingResponse::from_error),
+            }
+        }
     }
 
     fn get_or_dial_link(&self, target: Target<impl Display>, lane: Lane) -> Result<Arc<Link>, NetError> {
@@ -267,6 +287,7 @@ pub(crate) struct Shared {
     pub transfer_clock: Arc<TransferClock>,
     pub version_mismatch_logged_at: Mutex<Option<Instant>>,
     pub dialer_sockets: DialerSockets,
+    pub mean_delay: Arc<crate::queueing_delay::MeanDelay>,
     /// Only a client has one.
     dial_limit: Option<Arc<DialLimit>>,
     resolver: Resolver,

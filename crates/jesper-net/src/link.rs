@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::frame::{HEADER_BYTES, Kind, append_frame, measure_payload};
+use crate::request_batching::RequestBatching;
 use crate::statistics::Counters;
 use crate::transfer_clock::ConnectionProgress;
 use crate::{NetError, QueueLimits};
@@ -121,6 +122,8 @@ struct State {
     pending_requests: foldhash::HashMap<u32, oneshot::Sender<Result<Bytes, NetError>>>,
     next_request_id: u32,
     last_request_at: Option<Instant>,
+    /// Present from the first batched request on.
+    batching: Option<Box<RequestBatching>>,
     task_waker: Option<Waker>,
     close_reason: Option<NetError>,
     /// Set once a dialed connection may have sent frames.
@@ -145,7 +148,7 @@ impl Link {
     ) -> Result<(), NetError> {
         let mut state = self.state.lock();
         self.enqueue_frame(&mut state, kind, request_id, payload)?;
-        wake_task(state);
+        flush_queue(state);
         Ok(())
     }
 
@@ -154,11 +157,26 @@ impl Link {
         self.reserve_frame(&mut state, Kind::Message, frame.len() - HEADER_BYTES)?;
         let open_segment = Bytes::from(std::mem::take(&mut state.open_segment));
         state.full_segments.extend([open_segment, frame].into_iter().filter(|segment| !segment.is_empty()));
-        wake_task(state);
+        flush_queue(state);
         Ok(())
     }
 
     pub fn send_request(self: Arc<Self>, payload: &impl BorshSerialize) -> Result<PendingResponse, NetError> {
+        self.enqueue_request(payload, false)
+    }
+
+    pub fn send_batched_request(
+        self: Arc<Self>,
+        payload: &impl BorshSerialize,
+    ) -> Result<PendingResponse, NetError> {
+        self.enqueue_request(payload, true)
+    }
+
+    fn enqueue_request(
+        self: Arc<Self>,
+        payload: &impl BorshSerialize,
+        is_batched: bool,
+    ) -> Result<PendingResponse, NetError> {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
         if state.pending_requests.len() >= MAX_PENDING_REQUESTS {
@@ -171,11 +189,23 @@ impl Link {
             return Err(self.close(NetError::ConnectionLost("request ids are exhausted".into())));
         };
         state.next_request_id = next_request_id;
+        let (now, starts_batch) = (Instant::now(), is_batched && state.queued_bytes == 0);
         self.enqueue_frame(&mut state, Kind::Request, request_id, payload)?;
         state.pending_requests.insert(request_id, sender);
-        state.last_request_at = Some(Instant::now());
+        state.last_request_at = Some(now);
         let has_own_segment = state.open_segment.len() > SEGMENT_BYTES;
-        wake_task(state);
+        let due_at = starts_batch.then(|| state.start_batch(now, request_id)).flatten();
+        match is_batched && state.is_holding_batch() {
+            true => drop(state),
+            false => flush_queue(state),
+        }
+        if let Some(due_at) = due_at {
+            let link = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep_until(due_at).await;
+                wake_task(link.state.lock());
+            });
+        }
         Ok(PendingResponse { receiver, registration: Some((self, request_id)), has_own_segment })
     }
 
@@ -203,7 +233,10 @@ impl Link {
     }
 
     pub fn complete_request(&self, request_id: u32, result: Result<Bytes, NetError>) {
-        let sender = self.state.lock().pending_requests.remove(&request_id);
+        let mut state = self.state.lock();
+        state.batching.iter_mut().for_each(|batching| batching.record_response(Instant::now()));
+        let sender = state.pending_requests.remove(&request_id);
+        drop(state);
         if let Some(sender) = sender {
             let _ = sender.send(result);
         }
@@ -233,9 +266,10 @@ impl Link {
         state.close_reason.clone().map_or(Ok(()), Err)
     }
 
-    /// Removes the oldest buffer of whole frames.
+    /// Removes the oldest buffer of whole frames, unless they wait for the end of their batch.
     pub fn take_segment(&self) -> Option<Bytes> {
-        let mut state = Some(self.state.lock()).filter(|state| state.queued_bytes > 0)?;
+        let mut state =
+            Some(self.state.lock()).filter(|state| state.queued_bytes > 0 && !state.is_holding_batch())?;
         let segment =
             state.full_segments.pop_front().unwrap_or_else(|| std::mem::take(&mut state.open_segment).into());
         state.queued_bytes -= segment.len();
@@ -316,6 +350,12 @@ impl Link {
         let has_room = match kind {
             // These frames report a full queue, so they need room beyond it.
             Kind::Dropped => state.queued_bytes <= 2 * limits.link_bytes,
+            // A writer's credit for large values can exceed the limit for messages.
+            Kind::Request => QueueLimits { link_bytes: 2 * limits.link_bytes, ..limits }.has_room(
+                payload_length,
+                state.queued_bytes,
+                endpoint_bytes as usize,
+            ),
             _ => limits.has_room(payload_length, state.queued_bytes, endpoint_bytes as usize),
         };
         if !has_room {
@@ -329,12 +369,26 @@ impl Link {
 }
 
 impl State {
+    fn start_batch(&mut self, now: Instant, request_id: u32) -> Option<Instant> {
+        let is_pending = |id| self.pending_requests.contains_key(&id);
+        self.batching.get_or_insert_default().start_batch(now, request_id, is_pending)
+    }
+
+    fn is_holding_batch(&self) -> bool {
+        self.batching.as_ref().is_some_and(|batching| batching.is_holding(Instant::now(), self.queued_bytes))
+    }
+
     fn is_evictable(&self, min_busy_age: Option<Duration>) -> bool {
         let has_age = |(time, age): (Instant, Duration)| time.elapsed() >= age;
         self.close_reason.is_none()
             && (self.pending_requests.is_empty()
                 || self.last_request_at.zip(min_busy_age).is_some_and(has_age))
     }
+}
+
+fn flush_queue(mut state: MutexGuard<'_, State>) {
+    state.batching.iter_mut().for_each(|batching| batching.release_batch());
+    wake_task(state);
 }
 
 fn wake_task(mut state: MutexGuard<'_, State>) {

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -39,6 +40,8 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(200);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 #[cfg(target_os = "linux")]
 const MAX_KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+#[cfg(target_os = "linux")]
+const INITIAL_RECEIVE_WINDOW_BYTES: libc::c_int = 2 << 20;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; IO_QUANTUM_BYTES]);
@@ -52,6 +55,7 @@ pub(crate) async fn connect_socket(mut addresses: impl Iterator<Item = SocketAdd
         // Delayed acknowledgements share packets with the flights of the TLS handshake.
         #[cfg(target_os = "linux")]
         SockRef::from(&socket).set_tcp_quickack(false)?;
+        widen_receive_window(&socket);
         socket.connect(address).await
     };
     let mut attempts = FuturesUnordered::new();
@@ -65,6 +69,28 @@ pub(crate) async fn connect_socket(mut addresses: impl Iterator<Item = SocketAdd
             Err(_) => {}
         }
     }
+}
+
+/// Linux starts with a window of 64 KiB. With a large MTU it takes five round trips to widen that, and a sender with
+/// BBR takes the pause for the path's limit. Unlike `SO_RCVBUF`, a low-water mark raises the buffer's limit and keeps
+/// its automatic growth. It allocates nothing.
+fn widen_receive_window(_socket: &impl AsRawFd) {
+    #[cfg(target_os = "linux")]
+    {
+        set_option(_socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, INITIAL_RECEIVE_WINDOW_BYTES);
+        set_option(_socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
+        // Older kernels also set the clamp, from which a SYN derives a window scale that allows only 4 MiB.
+        // A connected socket refuses this reset, and raises its clamp automatically.
+        set_option(_socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, 0);
+    }
+}
+
+/// Ignores a failure.
+#[cfg(target_os = "linux")]
+fn set_option(socket: &impl AsRawFd, level: libc::c_int, name: libc::c_int, value: libc::c_int) {
+    let length = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the descriptor is open, and the pointer is to a `c_int` of `length` bytes.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), length) };
 }
 
 pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -131,6 +157,11 @@ impl SecureStream {
         SockRef::from(&self.socket).tcp_mss().unwrap_or(0) as usize
     }
 
+    /// A dialed socket already has a wide window. An accepted one must be authenticated first.
+    pub fn widen_receive_window(&self) {
+        widen_receive_window(&self.socket);
+    }
+
     pub fn counters(&self) -> &Arc<Counters> {
         &self.counters
     }
@@ -147,8 +178,7 @@ impl SecureStream {
     pub fn count_kernel_backlog(&self) -> usize {
         #[cfg(target_os = "linux")]
         {
-            let (descriptor, mut byte_count) =
-                (std::os::fd::AsRawFd::as_raw_fd(&self.socket), 0 as libc::c_int);
+            let (descriptor, mut byte_count) = (self.socket.as_raw_fd(), 0 as libc::c_int);
             // SAFETY: the descriptor is open, and this request writes one `c_int`.
             if unsafe { libc::ioctl(descriptor, libc::SIOCOUTQNSD as _, &raw mut byte_count) } == 0 {
                 return byte_count as usize;
@@ -288,5 +318,27 @@ impl UnsentRecords {
             *self = Self::default();
         }
         Ok(length)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    fn get_option(socket: &TcpSocket, level: libc::c_int, name: libc::c_int) -> libc::c_int {
+        let (mut value, mut length) = (-1, size_of::<libc::c_int>() as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the pointer is to a `c_int` of `length` bytes.
+        unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, (&raw mut value).cast(), &mut length) };
+        value
+    }
+
+    #[test]
+    fn widened_socket_keeps_no_low_water_mark_and_no_window_clamp() {
+        let socket = TcpSocket::new_v4().unwrap();
+        // On older kernels, the low-water mark has this effect.
+        set_option(&socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, INITIAL_RECEIVE_WINDOW_BYTES);
+        widen_receive_window(&socket);
+        assert_eq!(get_option(&socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT), 1);
+        assert_eq!(get_option(&socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP), 0);
     }
 }

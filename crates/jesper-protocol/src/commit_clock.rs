@@ -15,6 +15,9 @@ use crate::{MILLISECOND, SECOND};
 const MAX_INTERVALS: [u64; 2] = [32 * MILLISECOND, 96 * MILLISECOND];
 /// The machine's CPU utilizations at which the two apply. Longer ticks save CPU time, which only a busy machine lacks.
 const CPU_PERCENTS: [u8; 2] = [65, 100];
+/// From this utilization on, the interval counts from a tick's first write instead of the previous tick. The longest wait
+/// stays the same, and a writer with few writes needs fewer ticks.
+const MIN_GATHERING_CPU_PERCENT: u8 = 30;
 /// Below this latency, the members' CPU time is much of it. Three ticks in flight then keep them all working.
 const MIN_DISTANT_LATENCY: u64 = 24 * MILLISECOND;
 const NEAR_TICKS_IN_FLIGHT: u64 = 3;
@@ -36,7 +39,8 @@ pub(crate) struct CommitClock {
     certified_at: Timestamp,
     /// The writes answered since the last tick, minus those that have arrived after them.
     expected_write_count: usize,
-    has_new_writes: bool,
+    /// When the first write since the last tick arrived.
+    first_write_at: Option<Timestamp>,
     /// Per replica group, the mean time from a commit to its certificate.
     group_latencies: foldhash::HashMap<u64, u64>,
     /// The highest of those among the groups that have been active since the last tick began.
@@ -58,19 +62,20 @@ impl CommitClock {
 
     /// Returns the time of the next tick, if writes wait for it and it is at most a grace period away.
     pub fn get_imminent_tick_time(&self, now: Timestamp) -> Option<Timestamp> {
-        Some(self.get_tick_time(now)).filter(|&time| self.has_new_writes && time <= now + MAX_GRACE_PERIOD)
+        Some(self.get_tick_time(now))
+            .filter(|&time| self.first_write_at.is_some() && time <= now + MAX_GRACE_PERIOD)
     }
 
-    pub fn record_write(&mut self) {
+    pub fn record_write(&mut self, now: Timestamp) {
         self.expected_write_count = self.expected_write_count.saturating_sub(1);
-        self.has_new_writes = true;
+        self.first_write_at.get_or_insert(now);
     }
 
     /// Records a commit of `group` that has waited for the tick at `now`.
     pub fn record_tick_commit(&mut self, group: u64, now: Timestamp) {
         if self.ticked_at != now {
             (self.ticked_at, self.uncertified_count, self.latency) = (now, 0, 0);
-            (self.expected_write_count, self.has_new_writes) = (0, false);
+            (self.expected_write_count, self.first_write_at) = (0, None);
         }
         self.uncertified_count += 1;
         self.latency = self.latency.max(self.get_latency(group));
@@ -102,7 +107,10 @@ impl CommitClock {
     }
 
     fn compute_due_time(&self) -> Timestamp {
-        let latest_time = self.ticked_at + self.compute_max_interval();
+        let is_gathering =
+            self.latency >= MIN_DISTANT_LATENCY && self.cpu_percent >= MIN_GATHERING_CPU_PERCENT;
+        let started_at = self.first_write_at.filter(|_| is_gathering).unwrap_or(self.ticked_at);
+        let latest_time = started_at + self.compute_max_interval();
         if self.uncertified_count > 0 {
             return latest_time;
         }
@@ -153,7 +161,7 @@ mod tests {
         assert_eq!(clock.get_tick_time(now), START_TIME + MAX_INTERVALS[1]);
         clock.record_tick_certificate(START_TIME, 1, now);
         assert_eq!(clock.get_imminent_tick_time(now), None);
-        clock.record_write();
+        clock.record_write(now);
         assert_eq!(clock.get_imminent_tick_time(now), Some(now + GRACE_PERIOD));
     }
 
@@ -163,7 +171,7 @@ mod tests {
         clock.min_interval = 90 * MILLISECOND;
         (0..2).for_each(|_| clock.record_tick_certificate(START_TIME, 1, now));
         for expected in [START_TIME + clock.min_interval, now] {
-            clock.record_write();
+            clock.record_write(now);
             assert_eq!(clock.get_tick_time(now), expected);
         }
     }
@@ -174,6 +182,20 @@ mod tests {
             CommitClock { cpu_percent, ..create_busy_clock() }.get_tick_time(START_TIME + 1) - START_TIME
         });
         assert_eq!(intervals.map(|interval| interval / MILLISECOND), [32, 32, 59, 77, 96]);
+    }
+
+    #[test]
+    fn interval_counts_from_the_first_write_unless_the_machine_is_idle() {
+        for (cpu_percent, expected_ms) in [(29, 32), (30, 52)] {
+            let mut clock = CommitClock { cpu_percent, ..create_busy_clock() };
+            [20, 30]
+                .into_iter()
+                .for_each(|offset_ms| clock.record_write(START_TIME + offset_ms * MILLISECOND));
+            assert_eq!(
+                clock.get_tick_time(START_TIME + 30 * MILLISECOND),
+                START_TIME + expected_ms * MILLISECOND
+            );
+        }
     }
 
     #[test]

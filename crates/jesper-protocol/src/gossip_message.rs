@@ -50,6 +50,8 @@ pub enum GossipMessage {
     /// To a directory node, which answers with those of its own times that are earlier.
     ForkTimeRequest(Vec<ForkTime>),
     ForkTimes(Vec<ForkTime>),
+    /// To a directory node: the parent and the first successor of each succession that the sender has gained.
+    Seals(Vec<[ShardId; 2]>),
 }
 
 /// The wall time at which a node first held the evidence `id`.

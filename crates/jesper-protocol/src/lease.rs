@@ -1,7 +1,7 @@
 //! The lease with which a replica votes: evidence that no forced seal has yet replaced it as a retired node.
 //!
 //! It lasts for one period after the requests that more than half of the directory nodes answered without knowing of the
-//! retirement. A forced seal waits for longer than that after half of them have learned of it.
+//! retirement. A forced seal waits until half of them have known of it for longer than that.
 //! Only directory nodes ask other labs. The other nodes get the remaining time from their own lab's directory nodes.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use jesper_types::{
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
-    message::{LeaseMessage, PeerMessage},
+    message::{LeaseMessage, PeerMessage, RetirementAges},
 };
 
 /// An answer is renewed after this fraction of the period, and a lease from the own lab after twice as long.
@@ -38,9 +38,10 @@ pub(crate) struct Lease {
     own_lab_requested_at: Timestamp,
     /// The time of the first request since a directory node of the own lab last answered.
     own_lab_silent_since: Option<Timestamp>,
-    /// Per set of replicas: how many of them half of the directory nodes knew to be retired, and when. Shards with the
-    /// same replicas share the wait, or each successor of an uncertified split would repeat it.
-    witnessed_retirements: BTreeMap<[Member; REPLICA_COUNT], (usize, Timestamp)>,
+    /// When this process learned of each retirement. Since then it has renewed no lease of that node.
+    retirement_times: BTreeMap<NodeId, Timestamp>,
+    /// Per set of replicas: how many of them are retired, and when the last of their leases has ended.
+    wait_deadlines: BTreeMap<[Member; REPLICA_COUNT], (usize, Timestamp)>,
     has_warned: bool,
 }
 
@@ -62,7 +63,8 @@ impl Lease {
             directory_nodes: BTreeMap::new(),
             own_lab_requested_at: 0,
             own_lab_silent_since: None,
-            witnessed_retirements: BTreeMap::new(),
+            retirement_times: BTreeMap::new(),
+            wait_deadlines: BTreeMap::new(),
             has_warned: false,
         }
     }
@@ -84,17 +86,47 @@ impl Context {
         self.has_lease() && self.has_elapsed(self.lease.started_at, self.membership.get_lease_period_us())
     }
 
-    /// Call it once half of the directory nodes know of the retired replicas of `descriptor`. None then renews its lease.
-    pub fn start_lease_wait(&mut self, descriptor: &Descriptor) {
+    /// Call it after each change of a node list.
+    pub fn record_retirements(&mut self) {
+        let earlier_times = std::mem::take(&mut self.lease.retirement_times);
+        for lab in self.membership.list_labs() {
+            for entry in lab.nodes.iter().filter(|entry| entry.is_retired()) {
+                let node = NodeId { lab: lab.id, key: entry.key };
+                self.lease.retirement_times.insert(node, *earlier_times.get(&node).unwrap_or(&self.now));
+            }
+        }
+    }
+
+    pub fn get_retirement_ages(&self, descriptor: &Descriptor) -> RetirementAges {
+        let get_time = |replica: Member| self.lease.retirement_times.get(&replica.node);
+        descriptor.replicas.map(|replica| get_time(replica).map_or(0, |time| self.now.saturating_sub(*time)))
+    }
+
+    /// Starts or shortens the wait for the retired replicas of `descriptor`, if at least half of the directory nodes know of
+    /// them. `witness_ages` has one item for each such node other than this one.
+    pub fn update_lease_wait(&mut self, descriptor: &Descriptor, mut witness_ages: Vec<RetirementAges>) {
+        if self.list_all_directory_nodes().any(|node| node == self.me.node) {
+            witness_ages.push(self.get_retirement_ages(descriptor));
+        }
+        let find_lowest_age = |ages: RetirementAges| {
+            let pairs = descriptor.replicas.iter().zip(ages);
+            pairs.filter(|(replica, _)| self.membership.is_retired(&replica.node)).map(|(_, age)| age).min()
+        };
+        let mut ages = Vec::from_iter(witness_ages.into_iter().filter_map(find_lowest_age));
+        ages.sort_unstable_by_key(|age| std::cmp::Reverse(*age));
+        let Some(age) = ages.get(self.list_all_directory_nodes().count().saturating_sub(1) / 2) else {
+            return;
+        };
+        let wait = self.membership.get_lease_wait_us().saturating_sub(*age);
+        let wait = wait.min(self.get_remaining_lease_wait(descriptor).unwrap_or(wait));
         let retired_count = self.count_retired_replicas(descriptor);
-        self.lease.witnessed_retirements.insert(descriptor.replicas, (retired_count, self.now));
+        self.lease.wait_deadlines.insert(descriptor.replicas, (retired_count, self.now + wait));
     }
 
     /// Returns the time until no retired replica of `descriptor` has a lease, or `None` if that wait has not started.
     pub fn get_remaining_lease_wait(&self, descriptor: &Descriptor) -> Option<u64> {
-        let &(retired_count, time) = self.lease.witnessed_retirements.get(&descriptor.replicas)?;
-        (retired_count == self.count_retired_replicas(descriptor))
-            .then(|| (time + self.membership.get_lease_wait_us()).saturating_sub(self.now))
+        let &(retired_count, deadline) = self.lease.wait_deadlines.get(&descriptor.replicas)?;
+        (retired_count == self.count_retired_replicas(descriptor)).then(|| deadline.saturating_sub(self.now))
     }
 
     pub fn count_retired_replicas(&self, descriptor: &Descriptor) -> usize {

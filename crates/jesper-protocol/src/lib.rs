@@ -27,6 +27,7 @@ pub mod message;
 mod owner_loads;
 mod peer_latency;
 mod record_cache;
+mod request_pacing;
 mod reservation_table;
 mod rollback;
 mod shard;

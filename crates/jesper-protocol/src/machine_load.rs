@@ -7,6 +7,10 @@ use crate::{MILLISECOND, SECOND, message::MachineLoad, timer::has_elapsed};
 
 /// A machine is slow from this expected delay on. A write waits for its writer's machine about four times.
 pub(crate) const SLOW_DELAY: u64 = 8 * MILLISECOND;
+/// A machine has room for more work up to this expected delay, which 73% CPU alone causes.
+pub(crate) const MAX_TARGET_DELAY: u64 = SLOW_DELAY / 2;
+/// From this expected delay on, every put is late. The share rises about linearly from [`SLOW_DELAY`].
+const ALL_LATE_DELAY: u64 = 48 * MILLISECOND;
 /// A commit waits for a replica's machine half as often as for its writer's.
 const SLOW_REPLICA_DELAY: u64 = 2 * SLOW_DELAY;
 /// A single stall has faded by then.
@@ -29,6 +33,12 @@ const MIN_UPTIME: u64 = 4 * SECOND;
 const COMMIT_CPU_TIME: u64 = 1500;
 const UPDATE_CPU_TIME: u64 = 300;
 const MAX_COMMITS_PER_SECOND: u64 = 25;
+/// The bytes per second that an idle core may add to a transfer, and that each core sends however busy it is.
+/// With tunnels, 25 MB/s took about one core.
+const IDLE_CORE_TRANSFER_RATE: u64 = 25_000_000;
+const MIN_CORE_TRANSFER_RATE: u64 = 2_000_000;
+/// A machine counts as having no idle time from this utilization on.
+const MAX_TRANSFER_CPU_PERCENT: u8 = 80;
 
 pub(crate) struct MachineMonitor {
     /// The mean time by which the event loop wakes late, in microseconds.
@@ -42,6 +52,10 @@ pub(crate) struct MachineMonitor {
     /// When `is_slow` last changed.
     changed_at: Timestamp,
     busy_until: Timestamp,
+    /// When the current utilization last gave a delay of at most [`SLOW_DELAY`].
+    low_delay_at: Timestamp,
+    /// The time since the machine became slow, weighted by the estimated share of late puts.
+    late_time: u64,
 }
 
 impl MachineMonitor {
@@ -56,6 +70,8 @@ impl MachineMonitor {
             is_slow: false,
             changed_at: now,
             busy_until: 0,
+            low_delay_at: now,
+            late_time: 0,
         }
     }
 
@@ -69,6 +85,12 @@ impl MachineMonitor {
         if std::mem::replace(&mut self.is_slow, is_slow) != is_slow {
             self.changed_at = now;
         }
+        let delay = self.build_load(cpu_percent).estimate_delay(0.0).clamp(SLOW_DELAY, ALL_LATE_DELAY);
+        if delay == SLOW_DELAY {
+            self.low_delay_at = now;
+        }
+        let added_time = elapsed * (delay - SLOW_DELAY) / (ALL_LATE_DELAY - SLOW_DELAY);
+        self.late_time = if is_slow { self.late_time + added_time } else { 0 };
         if is_slow || cpu_percent >= BUSY_CPU_PERCENTS[usize::from(self.is_busy())] {
             self.busy_until = now + BUSY_HOLD_TIME;
         }
@@ -81,6 +103,22 @@ impl MachineMonitor {
 
     pub fn get_slow_since(&self) -> Option<Timestamp> {
         self.is_slow.then_some(self.changed_at)
+    }
+
+    /// Returns the bytes per second at which a transfer that is not urgent leaves time for commits and reads.
+    pub fn compute_spare_transfer_rate(&self) -> u64 {
+        let idle_percent = u64::from(MAX_TRANSFER_CPU_PERCENT.saturating_sub(self.cpu_percent));
+        u64::from(self.core_count.max(1))
+            * (MIN_CORE_TRANSFER_RATE + IDLE_CORE_TRANSFER_RATE * idle_percent / 100)
+    }
+
+    /// Returns for how long the current utilization, unlike the mean, has given a delay above [`SLOW_DELAY`].
+    pub fn get_high_delay_duration(&self) -> u64 {
+        self.ticked_at.abs_diff(self.low_delay_at)
+    }
+
+    pub fn late_time(&self) -> u64 {
+        self.late_time
     }
 
     /// Returns the load with the lower of the current and the mean utilization, so that work leaves only a lasting one.
@@ -146,6 +184,19 @@ mod tests {
             (1..=10 * seconds).for_each(|tick| monitor.handle_tick(tick * SECOND / 10, cpu_percent));
             let is_slow = monitor.get_slow_since().is_some();
             assert_eq!(is_slow, expected, "{cpu_percent}% and {wake_delay_ms} ms for {seconds} s");
+        }
+    }
+
+    #[test]
+    fn late_time_grows_with_the_delay_and_ends_with_the_slowdown() {
+        for (cpu_percent, expected_ms) in [(86, 30), (90, 137), (100, 1000)] {
+            let mut monitor = MachineMonitor::new(0);
+            (1..=60).for_each(|second| monitor.handle_tick(second * SECOND, cpu_percent));
+            let earlier_time = monitor.late_time();
+            monitor.handle_tick(61 * SECOND, cpu_percent);
+            assert_eq!((monitor.late_time() - earlier_time) / MILLISECOND, expected_ms);
+            monitor.handle_tick(62 * SECOND, 50);
+            assert_eq!(monitor.late_time(), 0);
         }
     }
 

@@ -11,6 +11,9 @@ use crate::{
     distribution_message::DistributionMessage, gossip_message::GossipMessage, sync_schedule::SyncDelays,
 };
 
+/// For each replica of a shard, the microseconds for which a node has known it to be retired, or else 0.
+pub type RetirementAges = [u64; REPLICA_COUNT];
+
 /// Commits with more bytes than this use the bulk lane.
 const BULK_COMMIT_BYTES: usize = 256 << 10;
 /// Limits the lists whose items are far larger in memory than encoded. One frame of them could take gigabytes.
@@ -107,7 +110,7 @@ pub enum ShardMessage {
     RequestMove(NodeId),
     /// A candidate asks a directory node for the shard's seal, or else for a witness.
     RequestWitness,
-    Witness(Box<Signed<Witness>>),
+    Witness(Box<Signed<Witness>>, RetirementAges),
     /// From a candidate or a member whose disk may be old, with an id that the answer repeats.
     RequestLogState(u64),
     LogState(Box<LogState>),
@@ -204,6 +207,8 @@ pub struct LogState {
 pub struct Report {
     /// The sender's wall clock. Every new writer thus knows the clocks of three replicas.
     pub sent_at: jesper_types::Timestamp,
+    /// The `sent_at` of the probe that this report answers.
+    pub probe_sent_at: Option<jesper_types::Timestamp>,
     pub incarnation: u64,
     pub promised_term: Term,
     pub is_disk_full: bool,

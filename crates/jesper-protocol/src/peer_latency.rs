@@ -91,6 +91,16 @@ impl PeerLatencies {
         Some(ReceiptLatency { minimum: node.min_latency?, recent: node.recent_latency })
     }
 
+    pub fn get_sample_count(&self, replica: &NodeId) -> u64 {
+        self.nodes.get(replica).map_or(0, |node| node.histogram.bucket_counts.iter().sum())
+    }
+
+    /// Returns for how long the timed commit of `replica` has had no receipt, or 0 without one.
+    pub fn get_wait_time(&self, replica: &NodeId, now: Timestamp) -> u64 {
+        let commit = self.nodes.get(replica).and_then(|node| node.timed_commit.as_ref());
+        commit.map_or(0, |commit| now.saturating_sub(commit.sent_at))
+    }
+
     pub fn record_receipt(&mut self, replica: NodeId, shard: ShardId, sequence: u64, now: Timestamp) {
         let Some(node) = self.nodes.get_mut(&replica) else { return };
         let commit = node.timed_commit.take_if(|commit| commit.sequence <= sequence && commit.shard == shard);

@@ -17,7 +17,7 @@ const MAX_DELAY: u64 = 50 * MILLISECOND;
 /// A larger write gains little from sharing its sync.
 const MAX_DEFERRED_BYTES: u64 = 256 << 10;
 /// The replicas that a certificate needs besides the writer.
-const REQUIRED_REPLICA_COUNT: usize = 3;
+pub(crate) const REQUIRED_REPLICA_COUNT: usize = 3;
 
 /// Per replica, the milliseconds for which it may defer the sync of a commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -42,10 +42,7 @@ pub(crate) struct SyncSchedule {
 impl SyncDelays {
     /// Returns the delay of the writer and those of the replicas, whose `latencies` are `None` until measured.
     pub(crate) fn plan(latencies: [Option<ReceiptLatency>; REPLICA_COUNT]) -> (u64, Self) {
-        // The minimums show distance. Queues would make a near quorum look distant.
-        let mut minimums = latencies.map(|latency| latency.map_or(0, |latency| latency.minimum));
-        minimums.sort_unstable();
-        let quorum_latency = minimums[REQUIRED_REPLICA_COUNT - 1];
+        let quorum_latency = compute_quorum_latency(latencies);
         let delay = Some(MAX_DELAY.min(quorum_latency / 2)).filter(|&delay| delay >= MIN_DELAY).unwrap_or(0);
         let is_near = |latency: ReceiptLatency| latency.recent < quorum_latency / 4;
         let delay_ms = (delay / MILLISECOND) as u8;
@@ -89,6 +86,14 @@ impl SyncSchedule {
     pub fn record_sync_start(&mut self, now: Timestamp) {
         self.started_at = Some(now);
     }
+}
+
+/// Returns the distance of the farthest replica that a certificate needs. An unmeasured replica counts as near.
+pub(crate) fn compute_quorum_latency(latencies: [Option<ReceiptLatency>; REPLICA_COUNT]) -> u64 {
+    // The minimums show distance. Queues would make a near quorum look distant.
+    let mut minimums = latencies.map(|latency| latency.map_or(0, |latency| latency.minimum));
+    minimums.sort_unstable();
+    minimums[REQUIRED_REPLICA_COUNT - 1]
 }
 
 /// Returns an estimate that rises at once and falls by at most a quarter per sample.

@@ -2,6 +2,7 @@
 //!
 //! Each page adds to its lab's debt, and each tick repays one tick's budget in weighted max-min fair shares.
 //! A lab that requests more therefore delays only itself, and a lab alone gets the whole budget.
+//! A move that repairs nothing also adds a surcharge, which is repaid last and delays only such moves.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,8 @@ pub(crate) struct TransferBudget {
 #[derive(Default)]
 struct Debt {
     byte_count: u64,
+    /// The part of `byte_count` that repairs ignore.
+    surcharge: u64,
     weight: u64,
 }
 
@@ -33,14 +36,28 @@ impl TransferBudget {
         self.get_debt(lab) < self.bytes_per_tick
     }
 
+    /// Returns whether a move that repairs nothing may start or send a page, if the other checks allow it.
+    pub fn permits_move(&self, lab: &LabId, is_first_page: bool) -> bool {
+        let tick_count = if is_first_page { MAX_DEBT_TICKS } else { 1 };
+        self.debts.get(lab).is_none_or(|debt| debt.surcharge < self.bytes_per_tick.saturating_mul(tick_count))
+    }
+
     pub fn has_debt(&self) -> bool {
         !self.debts.is_empty()
     }
 
     pub fn record_page(&mut self, lab: LabId, byte_count: usize, missing_copy_count: usize) {
         let debt = self.debts.entry(lab).or_default();
-        debt.byte_count += byte_count as u64;
+        debt.byte_count = debt.byte_count.saturating_add(byte_count as u64);
         debt.weight = WEIGHT_PER_MISSING_COPY.pow(missing_copy_count as u32);
+    }
+
+    /// Adds `byte_count` to the charge for the page that was just recorded for `lab`.
+    pub fn add_surcharge(&mut self, lab: &LabId, byte_count: u64) {
+        if let Some(debt) = self.debts.get_mut(lab) {
+            debt.byte_count = debt.byte_count.saturating_add(byte_count);
+            debt.surcharge = debt.surcharge.saturating_add(byte_count);
+        }
     }
 
     pub fn handle_tick(&mut self, bytes_per_tick: u64) {
@@ -52,6 +69,7 @@ impl TransferBudget {
         for debt in debts {
             let repaid_bytes = (budget.div_ceil(total_weight) * debt.weight).min(budget).min(debt.byte_count);
             debt.byte_count -= repaid_bytes;
+            debt.surcharge = debt.surcharge.min(debt.byte_count);
             budget -= repaid_bytes;
             total_weight -= debt.weight;
         }
@@ -59,7 +77,7 @@ impl TransferBudget {
     }
 
     fn get_debt(&self, lab: &LabId) -> u64 {
-        self.debts.get(lab).map_or(0, |debt| debt.byte_count)
+        self.debts.get(lab).map_or(0, |debt| debt.byte_count - debt.surcharge)
     }
 }
 
@@ -90,5 +108,31 @@ mod tests {
         assert_eq!(measure_shares([(500, 0)]), [100]);
         assert_eq!(measure_shares([(500, 0), (100, 0), (10, 0)]), [45, 45, 10]);
         assert_eq!(measure_shares([(500, 0), (100, 1)]), [20, 80]);
+    }
+
+    /// Returns the pages that a move and a repair for one lab send in 1,000 ticks of 20 pages. The move always asks first.
+    fn count_move_and_repair_pages(repair_pages_per_tick: usize) -> [usize; 2] {
+        let (mut budget, mut page_counts, lab) = (TransferBudget::default(), [0; 2], LabId([0; 16]));
+        for _ in 0..1000 {
+            budget.handle_tick(20_000);
+            for (is_repair, page_count) in [(false, 4), (true, repair_pages_per_tick)] {
+                for _ in 0..page_count {
+                    if budget.can_send_page(&lab) && (is_repair || budget.permits_move(&lab, false)) {
+                        budget.record_page(lab, 1000, 0);
+                        budget.add_surcharge(&lab, if is_repair { 0 } else { 99_000 });
+                        page_counts[usize::from(is_repair)] += 1;
+                    }
+                }
+            }
+        }
+        page_counts
+    }
+
+    #[test]
+    fn surcharge_of_a_move_does_not_delay_a_repair_for_the_same_lab() {
+        assert_eq!(count_move_and_repair_pages(0), [200, 0]);
+        assert_eq!(count_move_and_repair_pages(10), [101, 10_000]);
+        // The repair stays within the budget.
+        assert_eq!(count_move_and_repair_pages(100), [1, 19_999]);
     }
 }

@@ -77,10 +77,10 @@ impl WriterAssignments {
         })
     }
 
-    /// Returns for how long the group's first node must have been healthy, once the group has stayed for as long.
-    pub fn find_due_return_delay(&self, now: Timestamp, group_id: u64) -> Option<u64> {
+    /// Returns for how long the group's first node must have been healthy, once the group has stayed for `factor` times as long.
+    pub fn find_due_return_delay(&self, now: Timestamp, group_id: u64, factor: u64) -> Option<u64> {
         let entry = self.entries.get(&group_id)?;
-        Some(entry.get_return_delay()).filter(|delay| has_elapsed(now, entry.changed_at, *delay))
+        Some(entry.get_return_delay()).filter(|delay| has_elapsed(now, entry.changed_at, factor * delay))
     }
 
     /// Returns the cores that recent changes add to the nodes for which `is_on_machine` holds, beyond its measured load.
@@ -239,8 +239,8 @@ mod tests {
                 !table.is_departure_due(departure_time - 1, 1, 1)
                     && table.is_departure_due(departure_time, 1, 1)
             );
-            let delays =
-                [return_delay - 1, return_delay].map(|elapsed| table.find_due_return_delay(now + elapsed, 1));
+            let delays = [return_delay - 1, return_delay]
+                .map(|elapsed| table.find_due_return_delay(now + elapsed, 1, 1));
             assert_eq!(delays, [None, Some(return_delay)]);
         }
     }

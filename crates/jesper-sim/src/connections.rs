@@ -154,7 +154,8 @@ impl Simulation {
                 (Endpoint::Node(index), _) => {
                     self.nodes[index].usage.network_bytes += byte_count as u64;
                     self.nodes[index].usage.packets += packet_count as u64;
-                    self.machines[self.nodes[index].machine].uncharged_packet_count += packet_count as u64;
+                    self.machines[self.nodes[index].machine]
+                        .record_packets(packet_count as u64, byte_count as u64);
                 }
                 (Endpoint::Client(client), Endpoint::Node(node)) => {
                     let (environment, connection) =

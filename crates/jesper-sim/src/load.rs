@@ -18,6 +18,7 @@ use crate::{
 
 const VALUE_BYTES: usize = 2048;
 const PUTS_PER_GET: u64 = 2;
+const TARGET_LATENCY: u64 = 250 * MILLISECOND;
 /// Longer than the balancer's period.
 const SETTLING_INTERVAL: u64 = 5 * SECOND;
 const SETTLING_TIMEOUT: u64 = 600 * SECOND;
@@ -43,6 +44,8 @@ pub struct LoadReport {
     pub gets: Latencies,
     /// The highest p99 of one owner's puts.
     pub worst_owner_p99: u64,
+    /// The percentage of each owner's puts that missed the target of 250 ms.
+    pub late_percents: Vec<f64>,
     pub usage: Usage,
     pub term_count: u64,
     /// The CPU utilization of each machine with a node, in ascending order.
@@ -139,12 +142,13 @@ impl Load {
         let mut cpu_percents =
             Vec::from_iter(busy_times.map(|busy| (100 * busy / (last.time - first.time)).min(100)));
         cpu_percents.sort_unstable();
-        let owner_p99s =
-            self.owners.iter().map(|(owner, _)| list_latencies(true, Some(*owner)).get_percentile(99));
+        let owner_puts =
+            Vec::from_iter(self.owners.iter().map(|(owner, _)| list_latencies(true, Some(*owner))));
         let report = LoadReport {
             puts: list_latencies(true, None),
             gets: list_latencies(false, None),
-            worst_owner_p99: owner_p99s.max().unwrap_or(0),
+            worst_owner_p99: owner_puts.iter().map(|puts| puts.get_percentile(99)).max().unwrap_or(0),
+            late_percents: owner_puts.iter().map(Latencies::compute_late_percent).collect(),
             usage: last.usage - first.usage,
             term_count: last.term_count - first.term_count,
             cpu_percents,
@@ -183,6 +187,11 @@ impl Latencies {
         self.0.get((self.0.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0)
     }
 
+    pub fn compute_late_percent(&self) -> f64 {
+        let late_count = self.0.iter().filter(|latency| **latency > TARGET_LATENCY).count();
+        100.0 * late_count as f64 / self.0.len().max(1) as f64
+    }
+
     pub fn count_successes(&self) -> usize {
         self.0.len() - self.count_refusals()
     }
@@ -214,7 +223,8 @@ impl fmt::Display for Latencies {
         let [p50, p90, p99, max] =
             [50, 90, 99, 100].map(|percent| format_latency(self.get_percentile(percent)));
         let (count, refusal_count) = (self.0.len(), self.count_refusals());
-        write!(formatter, "{count}, {refusal_count} refused; p50 {p50}, p90 {p90}, p99 {p99}, maximum {max}")
+        write!(formatter, "{count}, {refusal_count} refused, {:.2}% late; ", self.compute_late_percent())?;
+        write!(formatter, "p50 {p50}, p90 {p90}, p99 {p99}, maximum {max}")
     }
 }
 
@@ -222,6 +232,7 @@ impl fmt::Display for LoadReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { puts, gets, usage, cpu_percents, .. } = self;
         writeln!(formatter, "Puts: {puts}; worst owner's p99 {}", format_latency(self.worst_owner_p99))?;
+        writeln!(formatter, "Late puts per owner, %: {:.1?}", self.late_percents)?;
         writeln!(formatter, "Gets: {gets}")?;
         if let Some(max) = cpu_percents.last() {
             writeln!(

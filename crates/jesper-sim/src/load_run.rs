@@ -4,6 +4,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 
 use clap::builder::RangedU64ValueParser;
 use jesper_types::{Limits, REPLICA_COUNT};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
     Options, Statistics,
@@ -19,6 +20,8 @@ const KEYS_PER_SHARD: usize = 8;
 const WARMUP_DURATION: u64 = 5 * SECOND;
 const STALL_PERIOD: u64 = 4 * SECOND;
 const STALL_DURATION: u64 = 1500 * MILLISECOND;
+const MAX_BACKGROUND_PERCENT: u64 = 90;
+const MEAN_STEAL_INTERVAL_SECONDS: u32 = 60;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadRun {
@@ -43,6 +46,9 @@ pub struct LoadRun {
     /// The measured simulated time, after a preload and 5 s of warm-up.
     #[arg(long, default_value = "8")]
     pub seconds: NonZeroU64,
+    /// The share of each machine's time that work outside the pool takes.
+    #[arg(long, default_value = "0", value_parser = clap::value_parser!(u64).range(0..=MAX_BACKGROUND_PERCENT))]
+    pub background_percent: u64,
     /// A fault of each lab's first machine during the measurement. By default, a lab has no other machine.
     #[arg(long)]
     pub fault: Option<MachineFault>,
@@ -54,6 +60,8 @@ pub enum MachineFault {
     Slow,
     /// It stalls for 1.5 s of every 4 s.
     Stall,
+    /// The host of any machine withholds 20 to 55% of its time now and then, for 3 s at the median.
+    Steal,
 }
 
 impl LoadRun {
@@ -63,13 +71,18 @@ impl LoadRun {
             simulation.network.has_exact_timing = true;
             let mut load = Load::new(simulation, self.rate.get());
             load.preload_keys(simulation)?;
-            simulation.machines.iter_mut().for_each(|machine| machine.packet_us = self.packet_us);
+            for machine in &mut simulation.machines {
+                machine.packet_us = self.packet_us;
+                machine.set_background_percent(simulation.scheduler.now, self.background_percent);
+            }
             load.run_for(simulation, WARMUP_DURATION)?;
             load.take_report(simulation)?;
             let first_nodes = Vec::from_iter((0..simulation.nodes.len()).step_by(self.nodes_per_lab.get()));
             let duration = self.seconds.get() * SECOND;
             if self.fault == Some(MachineFault::Stall) {
                 load.run_with_stalls(simulation, &first_nodes, duration)?;
+            } else if self.fault == Some(MachineFault::Steal) {
+                self.run_with_steal(simulation, &mut load)?;
             } else {
                 let slowdown = if self.fault == Some(MachineFault::Slow) { 3 } else { 1 };
                 first_nodes.iter().for_each(|&index| simulation.slow_down_machine(index, slowdown));
@@ -78,6 +91,27 @@ impl LoadRun {
             println!("{}", load.take_report(simulation)?);
             simulation.finish_run()
         })
+    }
+
+    /// The episodes depend only on the seed. Their durations are fitted to rented machines (journal/needless-moves.md).
+    fn run_with_steal(&self, simulation: &mut Simulation, load: &mut Load) -> CheckResult {
+        let mut rng = StdRng::seed_from_u64(simulation.config.seed);
+        let mut end_seconds =
+            vec![0; simulation.nodes.iter().map(|node| node.machine + 1).max().unwrap_or(0)];
+        for second in 0..self.seconds.get() {
+            for (machine, end_second) in simulation.machines.iter_mut().zip(&mut end_seconds) {
+                if second >= *end_second {
+                    let mut percent = self.background_percent;
+                    if rng.random_ratio(1, MEAN_STEAL_INTERVAL_SECONDS) {
+                        *end_second = second + (2.0 / rng.random_range(0.01..1.0_f64).powf(0.8)) as u64;
+                        percent = MAX_BACKGROUND_PERCENT.min(percent + rng.random_range(20..=55));
+                    }
+                    machine.set_background_percent(simulation.scheduler.now, percent);
+                }
+            }
+            load.run_for(simulation, SECOND)?;
+        }
+        Ok(())
     }
 
     fn create_config(&self, seed: u64) -> Config {

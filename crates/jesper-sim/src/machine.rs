@@ -37,8 +37,10 @@ pub struct Machine {
     background_since: Timestamp,
     /// The CPU time that each packet takes outside the nodes.
     pub packet_us: u64,
-    /// The machine's next iteration takes their time, so that the processes keep their order in waiting for a core.
-    pub uncharged_packet_count: u64,
+    /// The same for each byte, as in a tunnel.
+    pub byte_ns: u64,
+    /// The machine's next iteration takes this time, so that the processes keep their order in waiting for a core.
+    uncharged_network_ns: u64,
     pub uplink: Line,
     pub downlink: Line,
     /// Of each process on the machine.
@@ -87,7 +89,8 @@ impl Machine {
             background_percent: 0,
             background_since: 0,
             packet_us: 0,
-            uncharged_packet_count: 0,
+            byte_ns: 0,
+            uncharged_network_ns: 0,
             uplink: line,
             downlink: line,
             queue_limits: QueueLimits::DEFAULT,
@@ -106,10 +109,14 @@ impl Machine {
         self.core_free_times.iter().copied().min().unwrap_or(0)
     }
 
+    pub fn record_packets(&mut self, packet_count: u64, byte_count: u64) {
+        self.uncharged_network_ns += 1000 * packet_count * self.packet_us + byte_count * self.byte_ns;
+    }
+
     /// Starts work of `cpu_us` on a free core, and returns when it ends.
     pub fn occupy_core(&mut self, now: Timestamp, cpu_us: u64) -> Timestamp {
         let Some(free_at) = self.core_free_times.iter_mut().min() else { return now };
-        let cpu_us = cpu_us + std::mem::take(&mut self.uncharged_packet_count) * self.packet_us;
+        let cpu_us = cpu_us + std::mem::take(&mut self.uncharged_network_ns) / 1000;
         self.busy_us += cpu_us * self.slowdown;
         *free_at = now + cpu_us * self.slowdown * 100 / (100 - self.background_percent);
         *free_at

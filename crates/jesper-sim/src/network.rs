@@ -84,7 +84,7 @@ pub struct Network {
     pub move_requests: BTreeSet<(Endpoint, NodeId)>,
     /// Set while a run counts the messages between nodes.
     pub traffic: Option<Traffic>,
-    buffered_packets: Vec<(Packet, Lane)>,
+    pub buffered_packets: Vec<(Packet, Lane)>,
 }
 
 impl Simulation {

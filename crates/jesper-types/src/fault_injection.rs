@@ -57,6 +57,7 @@ pub enum Rule {
     AdoptAges,
     CancelManifest,
     SpareAppends,
+    RereadRetention,
     TrimOnlyRemovedVersions,
     VerifyTrimPoint,
     KeepReservedHistory,

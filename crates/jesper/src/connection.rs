@@ -25,10 +25,7 @@ impl Context {
                 ExitCode::Denied.with_message(format!("namespace {namespace:?} is reserved and read-only"))
             );
         }
-        let mut client = self.connect()?;
-        if let Some(directory) = self.load_config()?.state_directory {
-            client = client.with_resume_directory(directory.join("uploads"));
-        }
+        let client = self.connect()?.with_resumable_puts(&self.load_config()?);
         if client.records().resolve_lab(&address.owner).await? != client.lab() {
             let lab = client.records().get_membership().get_lab_name(&client.lab());
             return Err(ExitCode::Denied.with_message(format!(

@@ -54,10 +54,16 @@ class WriteCalls(PatternCalls):
 
     async def _put_file(self, lpath: FilePath, rpath: str, mode: str = "overwrite", **options: Any) -> None:
         self._require_own_snapshot(options)
-        if not os.path.isdir(lpath):
-            address, arguments = self._parse_writable_path(rpath).address, (None, parse_write_mode(mode), None)
-            write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
+        if os.path.isdir(lpath):
+            return
+        address, if_absent = self._parse_writable_path(rpath).address, parse_write_mode(mode)
+        if self._intrans:
+            write = await run_operation(self.client._session.stage_file(address, lpath, (None, if_absent, None)))
             await self._commit_change(KeyChange(address, write.commit, lambda: convert_conflict(rpath), write))
+            return
+        require_no_aborted_transaction(self._target)
+        with convert_conflict(rpath):
+            await self.client.put_file(address, lpath, if_absent=if_absent)
 
     async def _rm_file(self, path: str, **options: Any) -> None:
         self._require_own_snapshot(options)

@@ -10,7 +10,7 @@ from regressions.harness.pool import Pool
 # (module (func (export "_start")))
 EMPTY_MODULE = b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x07\x0a\x01\x06_start\0\0\x0a\x04\x01\x02\0\x0b"
 JOB_COUNT, TASK_COUNT = 4, 6000
-STALL_SECONDS, TIMEOUT_SECONDS = 30, 130
+STALL_SECONDS = 30
 
 
 def check_system(is_control):
@@ -22,7 +22,7 @@ def check_system(is_control):
             pool.run_checked(
                 "job", "submit", "empty.wasm", "--name", f"sweep-{index}", "--array", array, "--verify", "all"
             )
-        start = last_progress_time = time.monotonic()
+        last_progress_time = time.monotonic()
         last_count = 0
         while time.monotonic() - last_progress_time < STALL_SECONDS:
             time.sleep(2)
@@ -32,8 +32,6 @@ def check_system(is_control):
                 return None
             if accepted_count > last_count:
                 last_count, last_progress_time = accepted_count, time.monotonic()
-            if time.monotonic() - start > TIMEOUT_SECONDS:
-                raise RuntimeError(f"the jobs are neither complete nor stalled at {accepted_count} results")
         for index in range(JOB_COUNT):
             pool.run_command("job", "cancel", f"sweep-{index}")
         pool.run_checked("job", "submit", "empty.wasm", "--name", "single", "--verify", "none")

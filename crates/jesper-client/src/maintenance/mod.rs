@@ -4,6 +4,7 @@
 //! attested by a quorum, and none is derived from a timestamp.
 
 mod link_window;
+mod pacing;
 mod retention;
 mod service;
 pub(crate) mod trimming;

@@ -7,16 +7,19 @@
 //! Each batch ends with a trim of the versions that are removed.
 
 use std::collections::{BTreeMap, HashSet, btree_map};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, future};
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
 use jesper_types::{
     HistoryRange, Key, KeyRange, MAX_REMOVED_RANGES, Operation, RecordHeader, SNAPSHOTS_NAMESPACE,
     VersionRange,
 };
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::RetentionReport;
 use super::link_window::LinkWindow;
@@ -30,6 +33,8 @@ const MAX_READS_IN_FLIGHT: usize = 256;
 const MAX_EXPIRIES_IN_FLIGHT: usize = 128;
 /// Checking this many links takes a member about 5 ms.
 const MAX_VERSIONS_PER_EXPIRY: usize = 4096;
+/// The removals that start within this time share one read of the period.
+const PERIOD_READ_DELAY_US: u64 = 1000;
 /// A shard's size reaches every node within this time.
 const USAGE_PROPAGATION_US: u64 = 5_000_000;
 
@@ -45,6 +50,8 @@ struct Remover<'a> {
     namespace: &'a str,
     retention: Duration,
     is_extended: AtomicBool,
+    /// The read of the period that further removals can join, because it has not started. It holds whether that succeeded.
+    next_period_read: Mutex<Arc<OnceCell<bool>>>,
     link_window: LinkWindow,
     /// The first refusal of an expiry for the lab's quota.
     quota_error: OnceLock<Error>,
@@ -81,6 +88,7 @@ impl Client {
             namespace: &namespace.name,
             retention,
             is_extended: AtomicBool::new(false),
+            next_period_read: Mutex::default(),
             link_window: LinkWindow::new(),
             quota_error: OnceLock::new(),
         };
@@ -98,7 +106,7 @@ impl Client {
             && let Some(batch) = batches.try_next().await.map_err(|error| error.1)?
         {
             let (batch, mut trimmable): (Vec<_>, Vec<_>) = batch.into_iter().partition(has_old_versions);
-            let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, &ages));
+            let reads = self.pace_items(batch).map(|latest| self.list_expired_versions(latest, &ages));
             // The keys before a failed read are still processed, so the next pass has less to read.
             let mut candidates = Vec::new();
             let add_candidates = |key| {
@@ -126,10 +134,12 @@ impl Client {
             let expiring_keys = HashSet::<_>::from_iter(candidates.iter().map(|key| &key.latest.key));
             trimmable.retain(|latest| !expiring_keys.contains(&latest.key));
             let has_failed = AtomicBool::new(false);
-            let mut writes = stream::iter(candidates)
+            let writes = self
+                .pace_items(candidates)
                 .take_while(|_| future::ready(!has_failed.load(Ordering::Relaxed)))
                 .map(|key| remover.expire_versions(key))
                 .buffer_unordered(MAX_EXPIRIES_IN_FLIGHT);
+            let mut writes = std::pin::pin!(writes);
             // After a failure, the removals in flight finish, because their versions can already be expired.
             let mut first_error = None;
             while let Some(result) = writes.next().await {
@@ -241,7 +251,7 @@ impl Remover<'_> {
         for batch in candidates.versions.chunks(MAX_VERSIONS_PER_EXPIRY) {
             let mut headers = batch.to_vec();
             headers.sort_by_key(|header| header.version);
-            if self.is_period_extended().await? {
+            if !self.confirm_period().await? {
                 break;
             }
             let later_count = latest.version.saturating_sub(headers[headers.len() - 1].version);
@@ -271,13 +281,29 @@ impl Remover<'_> {
         }
     }
 
-    async fn is_period_extended(&self) -> ObjectResult<bool> {
-        if !self.is_extended.load(Ordering::Relaxed) {
-            let current = self.client.read_retention(self.namespace).await?;
-            let is_extended = current.is_none_or(|period| period > self.retention);
-            self.is_extended.fetch_or(is_extended, Ordering::Relaxed);
+    /// Returns whether a read that started after this call shows no extension. One of a failed read's callers gets its error.
+    async fn confirm_period(&self) -> ObjectResult<bool> {
+        if self.is_extended.load(Ordering::Relaxed) {
+            return Ok(false);
         }
-        Ok(self.is_extended.load(Ordering::Relaxed))
+        let (read, mut result) = (self.next_period_read.lock().clone(), Ok(()));
+        let own_read = async {
+            result = self.read_period().await;
+            result.is_ok()
+        };
+        let has_succeeded = *read.get_or_init(|| own_read).await;
+        result.map(|()| has_succeeded && !self.is_extended.load(Ordering::Relaxed))
+    }
+
+    async fn read_period(&self) -> ObjectResult<()> {
+        let environment = self.client.records().environment();
+        environment.sleep_until(environment.get_time() + PERIOD_READ_DELAY_US).await;
+        if is_enforced(Rule::RereadRetention) {
+            *self.next_period_read.lock() = Arc::default();
+        }
+        let current = self.client.read_retention(self.namespace).await?;
+        self.is_extended.fetch_or(current.is_none_or(|period| period > self.retention), Ordering::Relaxed);
+        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, future};
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
 use jesper_types::{
@@ -41,7 +41,8 @@ pub(super) fn can_trim(latest: &RecordHeader) -> bool {
 impl Client {
     /// Trims the keys of `namespace` whose latest headers are `headers`. Returns the number of versions trimmed.
     pub(super) async fn trim_keys(&self, namespace: &str, headers: Vec<RecordHeader>) -> ObjectResult<u64> {
-        let reads = stream::iter(headers.into_iter().filter(can_trim)).map(|latest| self.plan_trim(latest));
+        let reads =
+            self.pace_items(headers.into_iter().filter(can_trim)).map(|latest| self.plan_trim(latest));
         let plans =
             reads.buffer_unordered(MAX_KEYS_IN_FLIGHT).try_filter(|plan| future::ready(plan.is_worthwhile()));
         self.apply_trims(namespace, plans.try_collect().await?).await
@@ -101,7 +102,8 @@ impl Client {
         }
         plans.retain(TrimPlan::is_worthwhile);
         let link_window = LinkWindow::new();
-        let writes = stream::iter(plans)
+        let writes = self
+            .pace_items(plans)
             .map(|plan| self.apply_trim(plan, &link_window))
             .buffer_unordered(MAX_KEYS_IN_FLIGHT);
         writes.try_fold(0, |total, version_count| future::ok(total + version_count)).await

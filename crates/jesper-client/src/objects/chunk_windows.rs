@@ -18,8 +18,10 @@ const SHARED_CHUNK_COUNT: usize = 512;
 const MAX_FAST_CHUNK_COUNT: usize = 160;
 /// The most chunks of one transfer.
 pub(super) const MAX_TRANSFER_CHUNKS: usize = OWN_CHUNK_COUNT + MAX_FAST_CHUNK_COUNT;
-/// A transfer may hold as many chunks as it has finished within this time.
-const RATE_INTERVAL_US: u64 = 1_000_000;
+/// Each chunk that a transfer has finished within this time lets it hold [`CHUNKS_PER_FINISH`] more.
+const RATE_INTERVAL_US: u64 = 500_000;
+/// The window then grows at least as fast as those of TCP and of the writer.
+const CHUNKS_PER_FINISH: usize = 2;
 /// It fits in the send queue of one replica's connection.
 const SHARD_WINDOW_BYTES: usize = 60 << 20;
 
@@ -56,7 +58,7 @@ impl Client {
 }
 
 impl ChunkWindows {
-    /// Runs `download` once `shard` has room for `byte_count`, which is at most a chunk's size. A gateway can have
+    /// Runs `download` once `shard` has room for `byte_count`, its share of one replica's queue. A gateway can have
     /// hundreds of downloads, and the nodes drop the responses past their queue limits. The wait is no part of a timeout.
     pub async fn run_download<T>(
         &self,
@@ -96,7 +98,8 @@ impl TransferState {
         while self.finish_times.pop_front_if(|time| *time + RATE_INTERVAL_US < now).is_some() {}
         if self.chunk_count >= OWN_CHUNK_COUNT {
             let may_grow = self.chunk_count < MAX_CHUNKS_IN_FLIGHT
-                || (self.finish_times.len() > self.chunk_count - MAX_CHUNKS_IN_FLIGHT / 2
+                || (CHUNKS_PER_FINISH * self.finish_times.len()
+                    > self.chunk_count - MAX_CHUNKS_IN_FLIGHT / 2
                     && SHARED_CHUNK_COUNT - shared_chunks.available_permits() < MAX_FAST_CHUNK_COUNT);
             let Some(permit) = may_grow.then(|| shared_chunks.clone().try_acquire_owned().ok()).flatten()
             else {
@@ -158,7 +161,7 @@ mod tests {
             state
         };
         let states = [200_000, 25_000, 1000, 1000].map(run_transfer);
-        assert_eq!(states.each_ref().map(|state| state.chunk_count), [16, 49, 101, 16]);
+        assert_eq!(states.each_ref().map(|state| state.chunk_count), [16, 50, 100, 16]);
         let further_states = [200_000; 100].map(run_transfer);
         let chunk_counts = states.iter().chain(&further_states).map(|state| state.chunk_count);
         assert_eq!(chunk_counts.clone().min(), Some(OWN_CHUNK_COUNT));

@@ -62,7 +62,7 @@ use crate::RecordClient;
 /// The largest value that is stored in its own record instead of in chunks.
 pub const DEFAULT_INLINE_LIMIT: usize = CHUNK_BYTES - 1;
 /// The chunks that each upload or download may hold in memory and transfer concurrently. The fast transfers of one
-/// client share 64 more.
+/// client share 160 more.
 pub const MAX_CHUNKS_IN_FLIGHT: usize = 16;
 
 /// A verifying client of a pool. Clones share connections, caches and watermarks.

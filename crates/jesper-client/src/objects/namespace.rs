@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use futures::future::Either;
@@ -25,7 +26,8 @@ use crate::{Consistency, Environment, Error, ProvedPage, ReadOptions, Verified};
 
 /// How long a client relies on the existence of a namespace.
 const EXISTENCE_CACHE_US: u64 = 5_000_000;
-/// Writes continue after this time if the settings of their known namespace are unavailable.
+/// Writes continue after this time if the settings of their known namespace are unavailable. A call within this
+/// time before the expiry starts the check in the background, so the writes of a busy client never wait for it.
 const EXISTENCE_CHECK_TIMEOUT_US: u64 = 1_000_000;
 const MAX_READS_IN_FLIGHT: usize = 32;
 /// Distinguishes the record that removes a deleted namespace's period from the record of its deletion.
@@ -37,6 +39,7 @@ pub(super) struct CachedVisibility {
     expires_at: Timestamp,
     /// Shares one check among the calls that find this entry expired.
     is_deleted: OnceCell<bool>,
+    has_background_check: AtomicBool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -174,11 +177,15 @@ impl Client {
     pub async fn get_visibility(&self, name: &str) -> ObjectResult<Visibility> {
         let cached = self.visibilities.read().get(name).cloned();
         if let Some(cached) = cached {
-            let check_deletion = || Box::pin(self.check_deletion(name, cached.visibility));
-            // A shared check can predate this call, so a deletion that it reports is read again.
-            if self.records.environment().get_time() < cached.expires_at
-                || !*cached.is_deleted.get_or_init(check_deletion).await
+            let remaining_us = cached.expires_at.saturating_sub(self.records.environment().get_time());
+            if (1..=EXISTENCE_CHECK_TIMEOUT_US).contains(&remaining_us)
+                && !cached.has_background_check.swap(true, Relaxed)
             {
+                let (client, name, cached) = (self.clone(), name.to_owned(), cached.clone());
+                tokio::spawn(async move { client.share_deletion_check(&name, &cached).await });
+            }
+            // A shared check can predate this call, so a deletion that it reports is read again.
+            if remaining_us > 0 || !self.share_deletion_check(name, &cached).await {
                 return Ok(cached.visibility);
             }
         }
@@ -187,18 +194,24 @@ impl Client {
         Ok(visibility)
     }
 
-    /// Returns whether a known namespace is provably deleted, and updates the cache.
-    async fn check_deletion(&self, name: &str, visibility: Visibility) -> bool {
+    async fn share_deletion_check(&self, name: &str, cached: &Arc<CachedVisibility>) -> bool {
+        *cached.is_deleted.get_or_init(|| Box::pin(self.check_deletion(name, cached))).await
+    }
+
+    /// Returns whether a known namespace is provably deleted, and updates the cache if it still has `cached`.
+    async fn check_deletion(&self, name: &str, cached: &Arc<CachedVisibility>) -> bool {
         let environment = self.records.environment();
         let timer = environment.sleep_until(environment.get_time() + EXISTENCE_CHECK_TIMEOUT_US);
         let is_deleted = matches!(
             future::select(Box::pin(self.get_namespace(self.lab(), name)), timer).await,
             Either::Left((Err(ObjectError::NamespaceNotFound(_)), _))
         );
-        if is_deleted {
-            self.visibilities.write().remove(name);
-        } else {
-            self.cache_visibility(name, visibility);
+        let mut visibilities = self.visibilities.write();
+        if visibilities.get(name).is_some_and(|current| Arc::ptr_eq(current, cached)) {
+            match is_deleted {
+                true => visibilities.remove(name),
+                false => visibilities.insert(name.into(), self.create_cache_entry(cached.visibility)),
+            };
         }
         is_deleted
     }
@@ -216,9 +229,13 @@ impl Client {
     }
 
     fn cache_visibility(&self, name: &str, visibility: Visibility) {
+        self.visibilities.write().insert(name.into(), self.create_cache_entry(visibility));
+    }
+
+    fn create_cache_entry(&self, visibility: Visibility) -> Arc<CachedVisibility> {
         let expires_at = self.records.environment().get_time() + EXISTENCE_CACHE_US;
-        let cached = CachedVisibility { visibility, expires_at, is_deleted: OnceCell::new() };
-        self.visibilities.write().insert(name.into(), Arc::new(cached));
+        let (is_deleted, has_background_check) = Default::default();
+        Arc::new(CachedVisibility { visibility, expires_at, is_deleted, has_background_check })
     }
 
     async fn has_live_key(&self, owner: LabId, name: &str) -> ObjectResult<bool> {

@@ -164,7 +164,9 @@ impl Object {
         let page = if reference.is_index {
             get.await
         } else {
-            chunk_windows.run_download(shard, reference.size as usize, get).await
+            // The sources' shares are unequal, so the busiest one counts as sending two of them.
+            let source_count = upload_records.count_distant_chunk_sources(self.info.owner, &key).unwrap_or(1);
+            chunk_windows.run_download(shard, reference.size as usize / source_count.div_ceil(2), get).await
         };
         let latest = page?.into_inner().records.pop();
         match latest

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::{
     StreamExt,
-    future::{Either, select, try_join_all},
+    future::{Either, ready, select, try_join_all},
     stream::FuturesUnordered,
 };
 use jesper_types::{
@@ -91,16 +91,24 @@ impl<E: Environment> RecordClient<E> {
         self.list_shards_from(&self.select_route_nodes(owner), owner, range).await
     }
 
-    /// As [`Self::list_shards`] for all keys, but from only two nodes if one answers. The list is outdated if both are.
+    /// As [`Self::list_shards`] for all keys, but from only the first of two nodes to answer. The list is outdated if that
+    /// node is.
     pub async fn sample_shards(&self, owner: LabId) -> Result<Vec<Arc<Shard>>> {
         let owner_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&owner), 1);
         let mut other_nodes = self.select_pool_nodes(2);
         other_nodes.retain(|node| node.lab != owner);
         other_nodes.truncate(1);
-        match self.list_shards_from(&[owner_nodes, other_nodes].concat(), owner, &KeyRange::full()).await {
-            Err(_) => self.list_shards(owner, &KeyRange::full()).await,
-            result => result,
+        // A lineage takes megabytes, so an empty request selects the node.
+        let probe_node =
+            async |node| self.call_node(node, Request::NewRoutes(Vec::new())).await.map(|_| node);
+        let probes = FuturesUnordered::from_iter(owner_nodes.into_iter().chain(other_nodes).map(probe_node));
+        let first_node = probes.filter_map(|result| ready(result.ok())).next().await;
+        if let Some(node) = first_node
+            && let Ok(shards) = self.list_shards_from(&[node], owner, &KeyRange::full()).await
+        {
+            return Ok(shards);
         }
+        self.list_shards(owner, &KeyRange::full()).await
     }
 
     /// As [`Self::list_shards`] for all keys, for an owner that this client has listed before. If the owner has
@@ -186,11 +194,13 @@ impl<E: Environment> RecordClient<E> {
             let Response::Routes(successions) = response else { continue };
             if self.view().add_successions(&successions).is_err() {
                 self.refresh_membership().await?;
+                if self.view().add_successions(&successions).is_err() {
+                    continue;
+                }
             }
             // Successions arrive in key order, so a full response continues at its last shard.
-            if self.view().add_successions(&successions).is_ok()
-                && let Some(last) =
-                    successions.get(MAX_ROUTE_SUCCESSIONS - 1).and_then(|last| last.seal.successors.first())
+            if let Some(last) =
+                successions.get(MAX_ROUTE_SUCCESSIONS - 1).and_then(|last| last.seal.successors.first())
             {
                 next_starts.push(last.range.start.clone().max(range.start.clone()));
             }

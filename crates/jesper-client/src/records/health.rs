@@ -22,6 +22,7 @@ const CHUNK_TRANSFER_US: u64 = 20_000;
 /// Distant replicas whose round trips differ by much less than this get equal shares of the reads.
 const DISTANT_SPREAD_US: u64 = 5_000;
 /// A busy node ranks as if it were slower by this many quorum latencies: after ordinary nodes, but before a slow one.
+/// It gets only this many chunks fewer, or one connection would carry a whole download.
 const BUSY_PENALTY_FACTOR: u64 = 2;
 /// One extra request is allowed per this many operations.
 const OPERATIONS_PER_EXTRA_REQUEST: u64 = 10;
@@ -89,7 +90,7 @@ pub(super) fn order_replicas(
             latency += CHUNK_TRANSFER_US * Arc::strong_count(&replicas[index].large_reads) as u64;
         }
         if is_current(index) && replicas[index].is_busy.load(Relaxed) {
-            latency += BUSY_PENALTY_FACTOR * quorum_latency;
+            latency += BUSY_PENALTY_FACTOR * if is_chunk { CHUNK_TRANSFER_US } else { quorum_latency };
         }
         // Only the time in queues is randomized, or a slow replica would often rank before a distant one.
         let spread = match replicas[index].round_trip.get_minimum() {
@@ -101,6 +102,12 @@ pub(super) fn order_replicas(
     });
     ranks.sort_unstable();
     ranks.map(|(.., index)| index)
+}
+
+/// Returns the number of `replicas` among which [`order_replicas`] spreads concurrent chunks.
+pub(super) fn count_chunk_sources(replicas: &[Arc<NodeHealth>; REPLICA_COUNT]) -> usize {
+    let failure_counts = replicas.each_ref().map(|health| health.get_failure_count());
+    failure_counts.iter().filter(|&count| Some(count) == failure_counts.iter().min()).count()
 }
 
 /// Returns the replica that has not been asked for a while, if the other four have. A probe measures it, so that no read
@@ -282,6 +289,18 @@ mod tests {
         let _requests = Vec::from_iter((0..58).map(request_chunk));
         let counts = replicas.each_ref().map(|health| Arc::strong_count(&health.large_reads) - 1);
         assert_eq!(counts, [18, 10, 10, 10, 10]);
+    }
+
+    #[test]
+    fn busy_replicas_get_a_share_of_the_chunks_and_failed_ones_none() {
+        let replicas = [240_000; REPLICA_COUNT].map(create_health);
+        replicas.iter().for_each(|health| health.record_request(1));
+        replicas[1..].iter().for_each(|health| health.set_busy(true));
+        replicas[4].record_failure(1);
+        let request_chunk = |_| replicas[order_replicas(&replicas, true, 1, 0)[0]].large_reads.clone();
+        let _requests = Vec::from_iter((0..18).map(request_chunk));
+        let counts = replicas.each_ref().map(|health| Arc::strong_count(&health.large_reads) - 1);
+        assert_eq!((counts, count_chunk_sources(&replicas)), ([6, 4, 4, 4, 0], 4));
     }
 
     #[test]

@@ -164,6 +164,12 @@ impl<E: Environment> RecordClient<E> {
         self.view().read_directory(|directory| directory.find_shard(&owner, key.as_bytes()))
     }
 
+    /// Returns the number of replicas that share the downloads from the shard of `key`, if that is distant.
+    pub(crate) fn count_distant_chunk_sources(&self, owner: LabId, key: &Key) -> Option<usize> {
+        let route = self.view().find_route(&owner, key.as_bytes())?;
+        route.is_distant()?.then(|| health::count_chunk_sources(&route.replica_health))
+    }
+
     /// Returns the signer of the latest head that this client has verified in the shard of `key`.
     pub fn find_known_writer(&self, owner: LabId, key: &Key) -> Option<NodeId> {
         Some(self.view().find_route(&owner, key.as_bytes())?.heads.get_latest()?.signer.node)

@@ -165,8 +165,13 @@ impl Environment for NetEnvironment {
         let target = find_target(membership, node);
         let clock = self.endpoint().transfer_clock();
         let upload = expect_upload(clock, &request);
-        let pending = target
-            .map(|target| self.endpoint().send_request(target, select_request_lane(&request), &request));
+        let pending = target.map(|target| match (&request, select_request_lane(&request)) {
+            // A write waits for its writer's tick anyway.
+            (Request::Write(_), lane @ Lane::Control) => {
+                self.endpoint().send_batched_request(target, lane, &request)
+            }
+            (_, lane) => self.endpoint().send_request(target, lane, &request),
+        });
         Either::Left(NetReply { pending, timer: clock.start_timer(), _upload: upload })
     }
 

@@ -1,6 +1,6 @@
 //! Congestion control for all operations of one lab in one process.
 //!
-//! The signal is the mean queueing delay of the reads' votes. Reads avoid a slow member, so it raises that only briefly.
+//! The signal is the median queueing delay of the reads' votes, so a minority of saturated machines sets no limit.
 //! Reads, writes and tasks wait in one queue, so an overloaded pool sheds an equal share of each (journal/overload.md).
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{Error, NodeOutcome, NodeOutcomes, Result};
 
-/// The limit falls while the mean delay is above this, and rises while it is below.
+/// The limit falls while the median delay is above this, and rises while it is below.
 const TARGET_DELAY_US: u64 = 150_000;
 /// A light client is not the cause of an overload, so it keeps this many operations in flight.
 const MIN_LIMIT: usize = 16;
@@ -31,7 +31,7 @@ const MAX_PAUSE_US: u64 = 1_000_000;
 /// second, and counts as one without delay.
 const MIN_INTERVAL_US: u64 = 250_000;
 const MAX_INTERVAL_US: u64 = 1_000_000;
-const MIN_SAMPLE_COUNT: u64 = 4;
+const MIN_SAMPLE_COUNT: usize = 4;
 /// A shorter congestion is a pause of this process or of its network, and sets no limit.
 const MIN_CONGESTED_INTERVALS: u32 = 2;
 /// A delay comes from a longer network path if every vote has it for the first number of intervals, or if it lasts for the second.
@@ -47,8 +47,7 @@ pub(super) struct PoolWindow {
 #[derive(Default)]
 struct Interval {
     started_at: Timestamp,
-    sample_count: u64,
-    total_delay_us: u64,
+    delays_us: Vec<u64>,
     /// The number of consecutive congested intervals before this one.
     congested_count: u32,
     /// The number of those since the last vote that had less than half of the target delay.
@@ -92,21 +91,20 @@ impl PoolWindow {
         if is_late && delay_us < MAX_PAUSE_US {
             return;
         }
-        interval.sample_count += 1;
         if delay_us < TARGET_DELAY_US / 2 {
             interval.uniform_count = 0;
         }
-        interval.total_delay_us += delay_us.min(MAX_DELAY_US);
+        interval.delays_us.push(delay_us.min(MAX_DELAY_US));
     }
 
     fn adjust_limit(&self, interval: &mut Interval, now: Timestamp) {
-        let duration =
-            if interval.sample_count < MIN_SAMPLE_COUNT { MAX_INTERVAL_US } else { MIN_INTERVAL_US };
-        if now < interval.started_at + duration {
+        let sample_count = interval.delays_us.len();
+        let has_samples = sample_count >= MIN_SAMPLE_COUNT;
+        if now < interval.started_at + if has_samples { MIN_INTERVAL_US } else { MAX_INTERVAL_US } {
             return;
         }
-        let has_samples = interval.sample_count >= MIN_SAMPLE_COUNT;
-        let delay_us = if has_samples { interval.total_delay_us / interval.sample_count } else { 0 };
+        let delay_us =
+            if has_samples { *interval.delays_us.select_nth_unstable(sample_count / 2).1 } else { 0 };
         let relative_delay = delay_us as f64 / TARGET_DELAY_US as f64;
         let [congested_count, uniform_count] = [interval.congested_count, interval.uniform_count]
             .map(|count| if relative_delay > 1.0 { count + 1 } else { 0 });
@@ -131,5 +129,22 @@ impl PoolWindow {
 impl Default for PoolWindow {
     fn default() -> Self {
         Self { window: Window::new(MAX_LIMIT), interval: Mutex::default(), reset_at: 0.into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_of_delayed_votes_sets_a_limit() {
+        for (delayed_count, expected_limit) in [(4, MAX_LIMIT), (6, MIN_LIMIT)] {
+            let pool_window = PoolWindow::default();
+            for index in 0..1000 {
+                let delay_us = if index % 10 < delayed_count { 2_000_000 } else { 50_000 };
+                pool_window.record_delay(index * 5000, delay_us, false);
+            }
+            assert_eq!(pool_window.window.get_limit(), expected_limit);
+        }
     }
 }

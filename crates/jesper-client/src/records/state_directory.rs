@@ -13,7 +13,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use jesper_types::{
     ConfigError, FileFormat, FileMode, Hash, PoolId, ShardId, Succession, decode, hash_object,
 };
@@ -35,6 +35,8 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) struct StateDirectory {
     path: PathBuf,
     queues: Mutex<HashMap<ShardId, Arc<WriteQueue>>>,
+    /// The shards whose `seal` files this process has found or made durable.
+    durable_seals: Mutex<HashSet<ShardId>>,
     lock_permits: Semaphore,
 }
 
@@ -64,7 +66,12 @@ impl StateDirectory {
             .join(format!("watermarks-{pool}"));
         jesper_types::create_directory(&path).map_err(|error| create_error(&path, error))?;
         let lock_count = (jesper_net::get_max_open_files() / OPEN_FILES_PER_LOCK).clamp(1, MAX_LOCK_COUNT);
-        Ok(Self { path, queues: Mutex::default(), lock_permits: Semaphore::new(lock_count as usize) })
+        Ok(Self {
+            path,
+            queues: Mutex::default(),
+            durable_seals: Mutex::default(),
+            lock_permits: Semaphore::new(lock_count as usize),
+        })
     }
 
     /// Returns the watermark of the first shard in `lineage_ids` that has one.
@@ -176,11 +183,18 @@ impl StateDirectory {
         let get_path = |succession: &Succession| self.get_path(&succession.parent(), "seal");
         let store_succession = |succession: &Succession| {
             let (_lock, path) = (lock_shard(&succession.parent())?, get_path(succession));
-            if path.exists() { Ok(()) } else { write_file(&path, succession) }
+            if !path.exists() {
+                write_file(&path, succession)?;
+            }
+            self.durable_seals.lock().insert(succession.parent());
+            Ok(())
         };
         let (stored, missing): (Vec<_>, Vec<_>) =
             lineage.iter().partition(|succession| get_path(succession).exists());
-        stored.into_iter().try_for_each(|succession| store_succession(succession))?;
+        // All shards of an owner would otherwise queue for the locks of their common ancestors.
+        let needs_lock =
+            |succession: &&Arc<Succession>| !self.durable_seals.lock().contains(&succession.parent());
+        stored.into_iter().filter(needs_lock).try_for_each(|succession| store_succession(succession))?;
         missing.chunks(MAX_CONCURRENT_WRITES).try_for_each(|successions| {
             std::thread::scope(|scope| {
                 let threads = Vec::from_iter(
@@ -198,7 +212,12 @@ impl StateDirectory {
         loop {
             let permit =
                 futures::executor::block_on(self.lock_permits.acquire()).expect("it is never closed");
-            let file = File::create(&path).map_err(|error| create_error(&path, error))?;
+            // Truncating the empty file would cost a journal entry.
+            let file = File::options()
+                .create(true)
+                .append(true)
+                .open(&path)
+                .map_err(|error| create_error(&path, error))?;
             let error = match file.try_lock() {
                 Ok(()) => return Ok((file, permit)),
                 Err(TryLockError::WouldBlock) if started_at.elapsed() < timeout => {

@@ -27,6 +27,8 @@ use super::{
 
 /// Above this round trip, one more request is cheaper than one more round.
 pub(super) const DISTANT_ROUND_TRIP_US: u64 = 20_000;
+/// Larger batches of signatures gain little.
+const SUCCESSIONS_PER_BATCH: usize = 64;
 
 pub(super) struct PoolView {
     pub verifier: Arc<Verifier>,
@@ -149,14 +151,14 @@ impl PoolView {
     /// follows the one that nodes follow.
     pub fn add_successions(&self, successions: &[Arc<Succession>]) -> Result<(), VerifyError> {
         let membership = self.get_membership();
-        for succession in successions
-            .iter()
-            .filter(|succession| self.read_directory(|directory| directory.is_preferred(succession)))
-        {
-            let parent = self.get_shard(&succession.parent());
-            let parent = parent.ok_or(VerifyError::UnknownShard(succession.parent()))?;
-            parent.verify_succession(succession, &membership, &self.verifier)?;
-            self.topology.directory.write().follow_succession(succession);
+        for batch in successions.chunks(SUCCESSIONS_PER_BATCH) {
+            self.cache_seal_signatures(batch, &membership);
+            for succession in batch.iter().filter(|succession| self.is_preferred(succession)) {
+                let parent = self.get_shard(&succession.parent());
+                let parent = parent.ok_or(VerifyError::UnknownShard(succession.parent()))?;
+                parent.verify_succession(succession, &membership, &self.verifier)?;
+                self.topology.directory.write().follow_succession(succession);
+            }
         }
         Ok(())
     }
@@ -167,6 +169,25 @@ impl PoolView {
         let id = directory.find_shard_id(owner, key)?;
         let known = self.routes.read().by_shard.get(&id).cloned();
         known.or_else(|| Some(self.routes.write().create_route(directory.get_shard(&id)?, &directory)))
+    }
+
+    fn is_preferred(&self, succession: &Succession) -> bool {
+        self.read_directory(|directory| directory.is_preferred(succession))
+    }
+
+    /// Verifies the signatures of the new `successions` in one batch. It only fills the verifier's cache, so a parent's
+    /// descriptor can come from a succession that is not verified yet.
+    fn cache_seal_signatures(&self, successions: &[Arc<Succession>], membership: &Membership) {
+        let (mut descriptors, mut claims) = (HashMap::default(), Vec::new());
+        for succession in successions.iter().filter(|succession| self.is_preferred(succession)) {
+            let known_parent = self.get_shard(&succession.parent());
+            let parent = known_parent.as_ref().map(|parent| &parent.descriptor);
+            let Some(parent) = parent.or(descriptors.get(&succession.parent()).copied()) else { break };
+            let certified = &succession.certificate.certified;
+            claims.extend(certified.list_claims(parent, membership, &self.verifier).unwrap_or_default());
+            descriptors.extend(succession.seal.successors.iter().map(|child| (child.compute_id(), child)));
+        }
+        self.verifier.verify_batch(claims);
     }
 
     fn from_topology(topology: Arc<Topology>, verifier: Arc<Verifier>) -> Self {

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::Error;
 
-/// The groups of one process divide this lowest limit among themselves, within the following bounds.
+/// The limited groups of one process divide this lowest limit among themselves, within the following bounds.
 const PROCESS_MIN_LIMIT: usize = 32;
 const MIN_LIMITS: RangeInclusive<usize> = 2..=16;
 /// A latency that raises the [`BaseLatency`] takes the limit below this multiple of the lowest one.
@@ -42,7 +42,7 @@ pub(super) struct WriteWindow {
     window: Window,
     pub searches: Window,
     state: Mutex<State>,
-    group_count: Arc<AtomicUsize>,
+    limited_count: Arc<AtomicUsize>,
 }
 
 /// The write windows of one owner's groups.
@@ -50,7 +50,8 @@ pub(super) struct WriteWindow {
 pub(super) struct WriteWindows {
     by_group_id: HashMap<u64, Arc<WriteWindow>>,
     write_count: Arc<AtomicUsize>,
-    group_count: Arc<AtomicUsize>,
+    /// The number of windows that have a limit.
+    limited_count: Arc<AtomicUsize>,
 }
 
 struct State {
@@ -83,8 +84,7 @@ impl WriteWindows {
     /// otherwise send its shards' whole backlog at once, and take the resulting latency for that of slow disks.
     pub fn get_or_create(&mut self, group_id: u64, parent: Option<&WriteWindow>) -> Arc<WriteWindow> {
         let create_window = || {
-            self.group_count.fetch_add(1, Relaxed);
-            let window = WriteWindow::new(self.group_count.clone(), self.write_count.clone());
+            let window = WriteWindow::new(self.limited_count.clone(), self.write_count.clone());
             parent.inspect(|parent| window.inherit_state(parent));
             Arc::new(window)
         };
@@ -93,14 +93,14 @@ impl WriteWindows {
 }
 
 impl WriteWindow {
-    fn new(group_count: Arc<AtomicUsize>, write_count: Arc<AtomicUsize>) -> Self {
+    fn new(limited_count: Arc<AtomicUsize>, write_count: Arc<AtomicUsize>) -> Self {
         let (limit, base_latency) = (MAX_LIMIT as f64, BaseLatency::default());
         let state = State { limit, base_latency, timed_write: None, late_at: 0, has_timeout: false }.into();
         Self {
             window: Window::with_operation_count(MAX_LIMIT, write_count),
             searches: Window::new(MAX_SEARCHING_WRITES),
             state,
-            group_count,
+            limited_count,
         }
     }
 
@@ -195,11 +195,17 @@ impl WriteWindow {
     }
 
     fn get_min_limit(&self) -> f64 {
-        (PROCESS_MIN_LIMIT / self.group_count.load(Relaxed)).clamp(*MIN_LIMITS.start(), *MIN_LIMITS.end())
-            as f64
+        (PROCESS_MIN_LIMIT / self.limited_count.load(Relaxed).max(1))
+            .clamp(*MIN_LIMITS.start(), *MIN_LIMITS.end()) as f64
     }
 
     fn set_limit(&self, limit: f64, state: &mut State) {
+        // A few late writes lower an absent limit only slightly.
+        match [state.limit, limit].map(|limit| limit < (MAX_LIMIT / 2) as f64) {
+            [false, true] => drop(self.limited_count.fetch_add(1, Relaxed)),
+            [true, false] => drop(self.limited_count.fetch_sub(1, Relaxed)),
+            _ => {}
+        }
         let limit = limit.clamp(self.get_min_limit(), MAX_LIMIT as f64);
         if std::mem::replace(&mut state.limit, limit) as usize != limit as usize {
             self.window.update_limit(|_, _| limit as usize);
@@ -280,10 +286,12 @@ mod tests {
     }
 
     impl Group {
-        fn new(group_count: u64) -> Self {
+        /// Creates one of 100 groups. `limited_count` includes this one, which has no limit yet.
+        fn new(limited_count: u64) -> Self {
             let mut windows = WriteWindows::default();
-            let window =
-                (0..group_count).map(|id| windows.get_or_create(id, None)).reduce(|_, last| last).unwrap();
+            let mut others = Vec::from_iter((0..100).map(|id| windows.get_or_create(id, None)));
+            let window = others.pop().unwrap();
+            others[..limited_count as usize - 1].iter().for_each(|other| other.record_overload_refusal(0));
             let group = Self { window, environment: ManualEnvironment::new(1, 1) };
             group.run_round_trip(|_| 100_000);
             group
@@ -324,12 +332,21 @@ mod tests {
 
     #[test]
     fn queue_settles_at_the_target_latency_plus_the_lowest_limit_and_the_limit_ends_with_it() {
-        for (group_count, expected_count) in [(1, 266), (100, 252)] {
-            let group = Group::new(group_count);
+        for (limited_count, expected_count) in [(1, 266), (100, 252)] {
+            let group = Group::new(limited_count);
             let counts = [0; 3].map(|_| group.run_round_trip(|count| 4000 * count));
             assert!(counts[0] == OFFERED_COUNT && counts[2].abs_diff(expected_count) <= 8, "{counts:?}");
             assert_eq!([0; 3].map(|_| group.run_round_trip(|_| 100_000))[2], OFFERED_COUNT);
         }
+    }
+
+    #[test]
+    fn only_slow_group_keeps_a_larger_window_than_one_of_many() {
+        let counts = [1, 100].map(|limited_count| {
+            let group = Group::new(limited_count);
+            [0; 40].map(|_| group.run_round_trip(|_| 1_400_000))[39]
+        });
+        assert!(counts[0] >= 50 && counts[1] <= 8, "{counts:?}");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Listing the shards of an owner whose successions need several pages, and refreshing an owner's routes.
 
-use jesper_client::ReadOptions;
+use jesper_client::{Environment, ReadOptions};
 use jesper_types::{wire::*, *};
 
 use crate::{driver::*, fake_pool::FakePool};
@@ -56,6 +56,45 @@ fn a_node_that_repeats_one_succession_does_not_end_a_listing() {
         })
     });
     assert_eq!(shard_count, SPLIT_COUNT + 1);
+}
+
+#[test]
+fn a_sample_transfers_the_lineage_once_and_waits_for_no_silent_node() {
+    let mut pool = FakePool::new();
+    let directory = split_shards(&mut pool, 0..100);
+    for is_owner_silent in [false, true] {
+        let (client, mut listing_count) = (create_client(&pool), 0);
+        let started_at = client.environment().get_time();
+        let shards =
+            run_operation(&client, client.sample_shards(pool.owner()), |node, request| match request {
+                _ if is_owner_silent && node.lab == pool.owner() => Reaction::Ignore,
+                Request::NewRoutes(_) => Response::Routes(Vec::new()).into(),
+                _ => {
+                    listing_count += 1;
+                    Response::Routes(answer_routes(&directory, request)).into()
+                }
+            });
+        assert_eq!((shards.unwrap().len(), listing_count), (101, 1));
+        assert_eq!(client.environment().get_time() - started_at, 2 * ROUND_TRIP_US);
+    }
+}
+
+#[test]
+fn a_listing_ends_at_a_forged_receipt_anywhere_in_a_batch_of_seals() {
+    let mut pool = FakePool::new();
+    let directory = split_shards(&mut pool, 0..100);
+    for forged_index in [0, 30, 99] {
+        let shard_count = count_listed_shards(&pool, |_, request| {
+            if !matches!(request, Request::Routes { .. }) {
+                return Response::Membership(Vec::new());
+            }
+            let mut successions = answer_routes(&directory, request);
+            let forged = std::sync::Arc::make_mut(&mut successions[forged_index]);
+            forged.certificate.certified.receipts[3].signature.bytes[0] ^= 1;
+            Response::Routes(successions)
+        });
+        assert_eq!(shard_count, forged_index + 1);
+    }
 }
 
 #[test]

@@ -103,6 +103,14 @@ fn the_near_replica_serves_the_pages_and_few_votes_are_hedged() {
 }
 
 #[test]
+fn the_last_two_replicas_serve_pages_only_if_they_are_near() {
+    let totals = run_reads(|_, _, random| DISTANT_US + random % 3_000);
+    assert!(totals.page_counts[3..].iter().sum::<usize>() <= 3, "{:?}", totals.page_counts);
+    let totals = run_reads(|index, _, _| if index == 4 { LOCAL_US } else { DISTANT_US });
+    assert!(totals.page_counts[4] >= READ_COUNT - 3, "{:?}", totals.page_counts);
+}
+
+#[test]
 fn only_the_first_read_waits_for_a_connection() {
     let totals = run_reads(|_, _, _| DISTANT_US);
     assert_eq!(totals.latencies[0], FIRST_REQUEST_FACTOR * DISTANT_US);

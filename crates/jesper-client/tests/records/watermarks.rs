@@ -87,6 +87,32 @@ fn state_directory_protects_other_processes_across_a_split() {
 }
 
 #[test]
+fn process_takes_the_lock_of_a_stored_ancestor_only_once() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (_guard, directory) = (runtime.enter(), tempfile::tempdir().unwrap());
+    let mut pool = FakePool::new();
+    let client = create_client(&pool).with_state_directory(directory.path()).unwrap();
+    let get_path = |pool: &FakePool, index: usize, extension: &str| {
+        let shard_id = pool.shards[index].descriptor.compute_id();
+        directory.path().join(format!("watermarks-{}/{shard_id}.{extension}", pool.pool_id))
+    };
+    pool.split("c");
+    read_from(&client, &mut pool).unwrap();
+
+    let root_lock = std::fs::File::open(get_path(&pool, 0, "lock")).unwrap();
+    root_lock.lock().unwrap();
+    pool.split("b");
+    pool.put("a", "new");
+    assert_eq!(read_from(&client, &mut pool).unwrap().unwrap(), "new");
+    assert!(get_path(&pool, 1, "seal").exists());
+
+    root_lock.unlock().unwrap();
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    read_from(&client, &mut pool).unwrap();
+    assert!(get_path(&pool, 0, "seal").exists());
+}
+
+#[test]
 fn concurrent_processes_keep_the_highest_watermark() {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let directory = tempfile::tempdir().unwrap();

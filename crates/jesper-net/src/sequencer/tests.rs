@@ -3,6 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
+use crate::queueing_delay::MAX_ALLOWANCE;
 
 const MAX_BYTES: usize = 1400;
 const STEP: Duration = Duration::from_millis(10);
@@ -28,6 +29,8 @@ struct Pair {
     rng: StdRng,
     loss_probability: f64,
     max_jitter: Duration,
+    /// In each direction.
+    queueing_delay: Duration,
     /// The probability that a side writes nothing in a step, as with a full socket buffer.
     block_probability: f64,
     /// Whether a side reads all of the stream before its datagrams.
@@ -39,10 +42,20 @@ struct Pair {
 
 impl Pair {
     fn new(seed: u64) -> Self {
+        Self::with_mean_delays(seed, &Default::default())
+    }
+
+    fn with_mean_delays(seed: u64, mean_delays: &[Arc<MeanDelay>; 2]) -> Self {
         let now = Instant::now();
-        let create_side = |_| {
+        let create_side = |index: usize| {
             let (sent, received, stream, datagrams) = Default::default();
-            Side { sequencer: Sequencer::new(now, 2 * LATENCY), sent, received, stream, datagrams }
+            Side {
+                sequencer: Sequencer::new(now, 2 * LATENCY, mean_delays[index].clone()),
+                sent,
+                received,
+                stream,
+                datagrams,
+            }
         };
         Self {
             sides: std::array::from_fn(create_side),
@@ -50,6 +63,7 @@ impl Pair {
             rng: StdRng::seed_from_u64(seed),
             loss_probability: 0.0,
             max_jitter: Duration::ZERO,
+            queueing_delay: Duration::ZERO,
             block_probability: 0.0,
             reads_stream_first: false,
             datagram_count: 0,
@@ -61,7 +75,7 @@ impl Pair {
     /// Sends `length` random bytes from side `index`, with the calls that a connection makes.
     fn send_frames(&mut self, index: usize, length: usize) {
         let mut frames = Bytes::from_iter((0..length).map(|_| self.rng.random()));
-        let arrival = self.now + LATENCY + self.max_jitter.mul_f64(self.rng.random());
+        let arrival = self.now + LATENCY + self.queueing_delay + self.max_jitter.mul_f64(self.rng.random());
         let [side, remote] = self.sides.get_disjoint_mut([index, 1 - index]).unwrap();
         side.sent.extend_from_slice(&frames);
         if let Some(header) = side.sequencer.start_datagram(self.now, &frames, MAX_BYTES) {
@@ -142,9 +156,36 @@ fn a_lost_reply_arrives_one_round_trip_after_the_timeout() {
     pair.run_for(LATENCY);
     pair.loss_probability = 1.0;
     pair.send_frames(1, 100);
-    pair.run_for(pair.sides[0].sequencer.timeout + LATENCY);
+    pair.run_for(3 * LATENCY + ACKNOWLEDGEMENT_DELAY + TIMEOUT_MARGIN);
     assert!(pair.is_delivered());
     assert!(pair.sides.iter_mut().all(|side| side.sequencer.take_loss()));
+}
+
+#[test]
+fn a_growing_queue_causes_no_loss_even_on_new_connections() {
+    let mean_delays = Default::default();
+    for delay_ms in (0..=400).step_by(2) {
+        let mut pair = Pair::with_mean_delays(0, &mean_delays);
+        pair.queueing_delay = Duration::from_millis(delay_ms);
+        pair.send_frames(0, 100);
+        pair.run_for(Duration::from_secs(3));
+        assert_eq!((pair.datagram_count, pair.stream_write_count), (2, 0), "with a delay of {delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_sudden_queue_causes_one_loss_and_the_timeout_falls_after_it() {
+    let mut pair = Pair::new(0);
+    let mut count_losses = |delay_ms| {
+        pair.queueing_delay = Duration::from_millis(delay_ms);
+        let has_loss = |_: &u32| {
+            pair.send_frames(0, 100);
+            pair.run_for(Duration::from_secs(1));
+            pair.sides[0].sequencer.take_loss()
+        };
+        (0..60).filter(has_loss).count()
+    };
+    assert_eq!([0, 150, 0, 150].map(&mut count_losses), [0, 1, 0, 1]);
 }
 
 #[test]
@@ -179,6 +220,18 @@ fn small_frames_return_to_datagrams_at_once_after_a_much_larger_write() {
 }
 
 #[test]
+fn rare_large_commits_leave_the_others_in_datagrams() {
+    let mut pair = Pair::new(0);
+    for tick_index in 1..=300 {
+        pair.send_frames(0, if tick_index % 15 == 0 { MAX_BYTES + 1 } else { MAX_BYTES / 2 });
+        pair.send_frames(1, 10);
+        pair.run_for(3 * STEP);
+    }
+    assert!(pair.stream_write_count < 40, "20 large commits caused {} writes", pair.stream_write_count);
+    assert!(pair.resent_bytes < pair.sides[0].sent.len() / 4, "{} bytes were resent", pair.resent_bytes);
+}
+
+#[test]
 fn all_frames_arrive_once_and_in_order_under_loss_and_jitter() {
     for seed in 0..12_000 {
         let mut pair = Pair::new(seed);
@@ -194,7 +247,7 @@ fn all_frames_arrive_once_and_in_order_under_loss_and_jitter() {
             pair.run_for(STEP * step_count);
         }
         pair.block_probability = 0.0;
-        pair.run_for(Duration::from_secs(4));
+        pair.run_for(Duration::from_secs(4) + 2 * MAX_ALLOWANCE);
         assert!(pair.is_delivered(), "seed {seed}");
         assert!(pair.sides.iter().all(|side| side.sequencer.get_deadline().is_none()), "seed {seed}");
     }
@@ -203,7 +256,7 @@ fn all_frames_arrive_once_and_in_order_under_loss_and_jitter() {
 #[test]
 fn rejects_impossible_offsets_and_bounds_early_datagrams() {
     let (now, cause) = (Instant::now(), ResendCause::Loss);
-    let mut sequencer = Sequencer::new(now, LATENCY);
+    let mut sequencer = Sequencer::new(now, LATENCY, Arc::default());
     for (offset, acknowledged_offset) in [(1, 0), (u64::MAX, 0), (0, 1), (0, u64::MAX)] {
         let resend = Resend { offset, acknowledged_offset, cause, frames: Vec::new() };
         assert!(matches!(sequencer.receive_resend(&resend), Err(Rejection::Malformed(_))));
@@ -212,7 +265,7 @@ fn rejects_impossible_offsets_and_bounds_early_datagrams() {
         offset: u64::MAX,
         stream_end: u64::MAX,
         acknowledged_offset: 0,
-        is_initiating: true,
+        kind: DatagramKind::Reply { delay_ms: 0 },
     };
     (0..100).for_each(|_| sequencer.receive_datagram(header, vec![0; 1 << 16].into()));
     assert!(sequencer.get_buffered_bytes() <= 2 * MAX_WINDOW_BYTES);

@@ -313,6 +313,10 @@ impl Auditor {
             let Some(local) = find_current_shard(context, shards, &shard, &challenge.headers[0].key) else {
                 continue;
             };
+            // Only a replica gets answers. A replaced one can keep its copy for longer than the deadline.
+            if !local.descriptor().has_replica_node(&context.me.node) {
+                continue;
+            }
             challenge.headers.retain(|header| may_be_retained(context, &local.shard.id, header));
             let peer = challenge.transfer_to_successor(context, local, peer).unwrap_or(peer);
             let is_replaced = !local.descriptor().has_replica_node(&peer)

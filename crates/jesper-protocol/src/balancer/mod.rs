@@ -31,6 +31,8 @@ const INITIAL_PING_COUNT: usize = 3;
 const LOAD_LIFETIME: u64 = 6 * SECOND;
 /// An older load does not decide about a writer.
 const MAX_RECENT_LOAD_AGE: u64 = 3 * SECOND / 2;
+/// About twice the duration of a handover.
+const QUIESCENCE_DURATION: u64 = SECOND / 2;
 
 type Shards = BTreeMap<ShardId, LocalShard>;
 
@@ -61,6 +63,8 @@ struct WrittenGroup {
     shard_ids: Vec<ShardId>,
     update_rate: u32,
     has_recent_writes: bool,
+    /// Whether a handover would probably delay no write.
+    is_quiescent: bool,
 }
 
 impl Balancer {
@@ -173,10 +177,12 @@ fn list_written_groups(context: &Context, shards: &Shards) -> Vec<WrittenGroup> 
             shard_ids: Vec::new(),
             update_rate: 0,
             has_recent_writes: false,
+            is_quiescent: true,
         });
         group.shard_ids.push(local.shard.id);
         group.update_rate = group.update_rate.saturating_add(local.get_update_rate() as u32);
         group.has_recent_writes |= local.has_recent_writes(context);
+        group.is_quiescent &= !local.has_write_within(context, QUIESCENCE_DURATION);
     }
     groups.into_values().collect()
 }

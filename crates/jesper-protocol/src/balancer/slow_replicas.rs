@@ -9,7 +9,7 @@ use super::{LOAD_LIFETIME, PeerLoads, Shards, WrittenGroup};
 use crate::{
     SECOND,
     context::Context,
-    machine_load::SLOW_DELAY,
+    machine_load::MAX_TARGET_DELAY,
     message::{MachineLoad, PeerMessage},
 };
 
@@ -117,8 +117,9 @@ impl SlowGroup {
             .then_some(other)
         };
         let candidates = Vec::from_iter(slow_nodes.iter().filter_map(find_candidate));
-        let is_healthy =
-            |node: &&NodeId| loads.get_load(node).is_some_and(|load| load.estimate_delay(0.0) < SLOW_DELAY);
+        let is_healthy = |node: &&NodeId| {
+            loads.get_load(node).is_some_and(|load| load.estimate_delay(0.0) <= MAX_TARGET_DELAY)
+        };
         if let Some(&target) = candidates.iter().find(is_healthy) {
             for id in &group.shard_ids {
                 shards.get_mut(id).expect("the shard was just listed").request_replica_move(context, target);

@@ -10,25 +10,33 @@ use super::{PeerLoads, WrittenGroup};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
-    machine_load::{SLOW_DELAY, estimate_writer_cores},
+    machine_load::{MAX_TARGET_DELAY, SLOW_DELAY, estimate_writer_cores},
     message::{MachineLoad, PeerMessage},
 };
 
 /// A handover delays writes by two round trips, which a shorter slowdown does not justify.
 const MIN_SLOW_DURATION: u64 = 2 * SECOND;
+/// The mean needs up to 8 s to show a utilization near 90%. After the time that 100% takes in all, no further 2 s pass.
+const MAX_HIGH_DELAY_DURATION: u64 = 5500 * MILLISECOND;
+/// A group leaves only once the slowdown has made as many of its puts late as a handover would (journal/needless-moves.md).
+const HANDOVER_LATE_TIME: u64 = 100 * MILLISECOND;
+/// From this late time on, waiting to see whether one departure suffices costs more than a needless handover.
+const MAX_SETTLING_LATE_TIME: u64 = 5 * HANDOVER_LATE_TIME;
 /// Rented machines take turns at delays below this one, so a group that has just moved stays much longer at those.
 const SEVERE_DELAY: u64 = 4 * SLOW_DELAY;
 const MILD_DEPARTURE_FACTOR: u64 = 15;
 /// A group moves only if that divides its expected delay by this factor, so none moves among equally busy machines.
-const MIN_SPEEDUP: u64 = 2;
+const MIN_SPEEDUP: u64 = 4;
 /// A group makes no other machine slow, unless this one wakes late by this multiple of that machine's delay.
-const MIN_SPEEDUP_FOR_SLOW_TARGET: u64 = 4;
+const MIN_SPEEDUP_FOR_SLOW_TARGET: u64 = 16;
 const MAX_SEARCHED_HOSTS: usize = 6;
 /// Each search that finds no better machine doubles the interval, because a saturated lab must not get further load.
 const MIN_SEARCH_INTERVAL: u64 = 800 * MILLISECOND;
 const MAX_SEARCH_DOUBLINGS: u32 = 3;
 /// A machine that has been slow within this time is a target only if no other one is.
 const MIN_TARGET_HEALTHY_DURATION: u64 = 30 * SECOND;
+/// A return to another machine saves no late put, so a group with writes stays this many times as long.
+const ACTIVE_RETURN_FACTOR: u64 = 10;
 /// A node returns at most one group to each other node per interval.
 const REVIEW_INTERVAL: u64 = 4 * SECOND;
 
@@ -93,10 +101,13 @@ impl WriterBalancer {
                 && context.writer_assignments.is_departure_due(context.now, group.descriptor.slot.id, factor)
         }));
         movable.sort_by_key(|group| std::cmp::Reverse(group.update_rate));
-        let is_lasting = context.has_elapsed(slow_since, MIN_SLOW_DURATION);
+        let has_long_delay = context.machine.get_high_delay_duration() >= MAX_HIGH_DELAY_DURATION;
+        let is_lasting = (has_long_delay || context.has_elapsed(slow_since, MIN_SLOW_DURATION))
+            && context.machine.late_time() >= HANDOVER_LATE_TIME;
+        let is_urgent = is_severe || context.machine.late_time() >= MAX_SETTLING_LATE_TIME;
         movable.retain(|group| {
             // One move may be enough for a mild delay, and its copy of the index adds to that delay at first.
-            let is_due = is_lasting && (is_severe || !has_unsettled_change(context));
+            let is_due = is_lasting && (is_urgent || !has_unsettled_change(context));
             let target = self.select_target(context, group, loads).filter(|_| is_due);
             if let Some(node) = target {
                 tracing::info!(
@@ -140,8 +151,7 @@ impl WriterBalancer {
             if let Some(group) = groups.iter().find(|group| group.descriptor.slot.id == *group_id)
                 && (context.is_on_same_host(first)
                     || load.healthy_duration >= *return_delay
-                        && MIN_SPEEDUP * estimate_delay(context, first, load, group.update_rate)
-                            <= SLOW_DELAY)
+                        && estimate_delay(context, first, load, group.update_rate) <= MAX_TARGET_DELAY)
             {
                 context.assign_writer(&group.descriptor, *first, group.update_rate);
             }
@@ -153,8 +163,11 @@ impl WriterBalancer {
         groups.shuffle(&mut context.rng);
         let find_return = |group: &WrittenGroup| {
             let group_id = group.descriptor.slot.id;
-            let delay = context.writer_assignments.find_due_return_delay(context.now, group_id)?;
             let first = *context.membership.list_writers(&group.descriptor).first()?;
+            // No delay shows that too many groups share one process of a machine with several cores.
+            let factor =
+                if group.is_quiescent || context.is_on_same_host(&first) { 1 } else { ACTIVE_RETURN_FACTOR };
+            let delay = context.writer_assignments.find_due_return_delay(context.now, group_id, factor)?;
             (first != context.me.node && !context.is_down(&first)).then_some((first, (group_id, delay)))
         };
         self.returns = groups.iter().filter_map(find_return).collect();

@@ -17,6 +17,8 @@ pub(crate) struct Budgets {
     pub excess_growth: BTreeMap<LabId, u64>,
     /// When this node, as a writer, last accepted a lab's request to move its replica of the range with a given start.
     pub move_request_times: BTreeMap<(Vec<u8>, LabId), Timestamp>,
+    /// When this node last admitted a write. It moves small replicas only while it has none.
+    pub written_at: Option<Timestamp>,
     /// The bytes of all writes that are queued or not yet certified.
     pub pending_write_bytes: usize,
     pub unsynced_commits: UnsyncedCommits,

@@ -63,6 +63,8 @@ pub(crate) struct Context {
     pub counters: Counters,
     /// Successions whose shards the core has not yet activated.
     pub new_successions: Vec<Arc<Succession>>,
+    /// The parent and the first successor of each succession that gossip has not yet announced.
+    pub unannounced_seals: Vec<[ShardId; 2]>,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
     pub machine: MachineMonitor,
@@ -108,6 +110,7 @@ impl Context {
             record_cache: RecordCache::default(),
             counters: Counters::default(),
             new_successions: Vec::new(),
+            unannounced_seals: Vec::new(),
             cpu_percent: 0,
             machine: MachineMonitor::new(now),
             writer_assignments: WriterAssignments::default(),
@@ -225,6 +228,7 @@ impl Context {
         if is_new {
             self.ledger.append_to_archive(&encode(succession));
             self.new_successions.push(succession.clone());
+            self.unannounced_seals.push([succession.parent(), succession.seal.successors[0].compute_id()]);
         }
         Ok(is_new)
     }

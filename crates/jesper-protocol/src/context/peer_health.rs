@@ -7,7 +7,7 @@ use jesper_types::{LabId, NodeId, ShardId, Timestamp, status::Suspicion};
 use super::Context;
 use crate::{
     MILLISECOND, SECOND, clocks::PeerClocks, disk_stalls::DiskStalls, liveness::Liveness,
-    peer_latency::PeerLatencies, withheld_values::WithheldValues,
+    peer_latency::PeerLatencies, request_pacing::RequestPacing, withheld_values::WithheldValues,
 };
 
 /// A peer that no work waits for is probed after a silence of `repair_grace_ms` divided by this.
@@ -18,6 +18,7 @@ pub(crate) struct PeerHealth {
     pub liveness: Liveness,
     pub disk_stalls: DiskStalls,
     pub latencies: PeerLatencies,
+    pub pacing: RequestPacing,
     pub clocks: PeerClocks,
     /// The peers that have told this process which of its node's log positions they remember.
     pub compared_nodes: foldhash::HashSet<NodeId>,
@@ -35,6 +36,7 @@ impl PeerHealth {
             liveness: Liveness::new(own_lab),
             disk_stalls: DiskStalls::default(),
             latencies: PeerLatencies::default(),
+            pacing: RequestPacing::default(),
             clocks: PeerClocks::default(),
             compared_nodes: Default::default(),
             large_commit_times: Default::default(),

@@ -5,7 +5,7 @@ use jesper_types::{wire::MAX_ROUTE_SUCCESSIONS, *};
 use super::Core;
 use crate::{
     gossip::Gossip,
-    message::{LineageRequest, PeerMessage, ShardMessage},
+    message::{AuditMessage, LineageRequest, PeerMessage, ShardMessage},
     shard::{LocalShard, MAX_COMMIT_MUTATIONS},
     unlogged_heads::HeadSource,
 };
@@ -16,9 +16,15 @@ impl Core {
         let mut inbox = std::mem::take(&mut self.inbox);
         let verifier = &self.context.verifier;
         let mut claims = Vec::with_capacity(inbox.len());
+        let mut last_signature = None;
         for (_, message) in &inbox {
             if let PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) = message {
-                claims.extend(list_commit_claims(verifier, commit));
+                let Signed { payload: head, signature } = &commit.head;
+                // The heads of a tick share a signature. This only fills the cache: each replay verifies its own head.
+                if last_signature.replace(&signature.bytes) != Some(&signature.bytes) {
+                    claims.push(verifier.create_claim(&head.signer.node.key, head, signature));
+                }
+                claims.extend(list_work_claims(verifier, &commit.body));
             }
         }
         verifier.verify_batch(claims);
@@ -102,14 +108,22 @@ impl Core {
                     self.link_repair.handle_message(context, id, from, message);
                 }
             }
-            PeerMessage::Audit(id, message) => {
-                if let Some(local) = self.shards.get(&id).filter(|local| {
-                    local.descriptor().has_replica_node(&from)
-                        && local.descriptor().owner != context.me.node.lab
-                }) {
-                    self.auditor.handle_message(context, &mut self.gossip, local, from, message);
-                }
+            PeerMessage::Audit(id, message) => self.process_audit_message(from, id, message),
+        }
+    }
+
+    fn process_audit_message(&mut self, from: NodeId, id: ShardId, message: AuditMessage) {
+        let context = &mut self.context;
+        if let Some(local) = self.shards.get(&id) {
+            if local.descriptor().has_replica_node(&from) && local.descriptor().owner != context.me.node.lab {
+                self.auditor.handle_message(context, &mut self.gossip, local, from, message);
             }
+        } else if matches!(message, AuditMessage::Challenge { .. })
+            && context.shard_registry.is_sealed(&id)
+            && let Some(shard) = context.shard_registry.get_shard(&id)
+        {
+            // The auditor has missed the seal. Its converged shard sends no probe that would reveal that.
+            self.send_descendants(from, &shard);
         }
     }
 
@@ -187,12 +201,16 @@ impl Core {
         if let Some(head) = head {
             self.accept_head(from, head, HeadSource::Direct(from.lab));
         }
+        self.send_descendants(from, shard);
+    }
+
+    fn send_descendants(&mut self, to: NodeId, shard: &Shard) {
         let successions = self.context.shard_registry.list_descendants(
             &shard.id,
             &shard.descriptor.range,
             MAX_ROUTE_SUCCESSIONS,
         );
-        self.context.send_message(from, PeerMessage::Lineage(successions));
+        self.context.send_message(to, PeerMessage::Lineage(successions));
     }
 
     /// An old disk may have forgotten promises and receipts, so it never joins a quorum under its incarnation again.
@@ -217,9 +235,8 @@ impl Core {
     }
 }
 
-/// Returns the signatures that a replica checks before it replays `commit`: the head's and those of work receipts.
-fn list_commit_claims(verifier: &Verifier, commit: &Commit) -> impl Iterator<Item = Claim> {
-    let Commit { head, body } = commit;
+/// Returns the signatures of the work receipts in `body`, which a replica checks before it replays the commit.
+fn list_work_claims(verifier: &Verifier, body: &CommitBody) -> impl Iterator<Item = Claim> {
     let mutations = body
         .mutations()
         .iter()
@@ -228,5 +245,4 @@ fn list_commit_claims(verifier: &Verifier, commit: &Commit) -> impl Iterator<Ite
     mutations
         .filter_map(|mutation| decode::<work::WorkReceipt>(mutation.value()).ok())
         .flat_map(|receipt| receipt.create_claims(verifier))
-        .chain([verifier.create_claim(&head.signer.node.key, &**head, &head.signature)])
 }

@@ -42,7 +42,9 @@ impl Core {
     /// Returns `message`, unless it is an audit message that must wait for the disk.
     pub(super) fn defer_audit(&mut self, from: NodeId, message: PeerMessage) -> Option<PeerMessage> {
         let PeerMessage::Audit(id, audit) = &message else { return Some(message) };
-        self.shards.get(id).filter(|local| local.descriptor().has_replica_node(&from))?;
+        if !self.shards.get(id).is_some_and(|local| local.descriptor().has_replica_node(&from)) {
+            return Some(message);
+        }
         let ticket = prefetch_audited_records(&mut self.context.ledger, id, from.lab, audit);
         if ticket.is_none() {
             return Some(message);

@@ -18,9 +18,8 @@ use crate::{SECOND, timer::has_elapsed};
 /// All uploaders together get this credit plus [`CREDIT_WINDOWS`] windows, up to [`MAX_TOTAL_CREDIT_BYTES`].
 const BASE_CREDIT_BYTES: usize = 12 << 20;
 const CREDIT_WINDOWS: usize = 3;
+/// It fits in one connection's queue of requests.
 const MAX_TOTAL_CREDIT_BYTES: usize = 96 << 20;
-/// It fits in one connection's send queue.
-const MAX_CREDIT_BYTES: usize = 60 << 20;
 /// An uploader may send one value beyond its credit. Above this total, such a value is refused.
 const MAX_HELD_BYTES: usize = 120 << 20;
 const MAX_UPLOADER_COUNT: usize = 4096;
@@ -28,7 +27,7 @@ const UPLOADER_TIMEOUT: u64 = SECOND;
 /// The large values in one shard's queue and pipeline. They leave room in the pipeline for small writes.
 const MAX_RELEASED_BYTES: usize = (4 << 20) + (256 << 10);
 /// Replaces that limit for a value whose replicas have ample space.
-const MAX_AMPLE_RELEASED_BYTES: usize = 24 << 20;
+const MAX_AMPLE_RELEASED_BYTES: usize = 40 << 20;
 
 pub(crate) struct HeldWrites {
     pub sender: PieceSender,
@@ -255,7 +254,7 @@ impl HeldWrites {
         let total_bytes = BASE_CREDIT_BYTES + CREDIT_WINDOWS * self.sender.window.limit_bytes();
         let share_bytes = total_bytes.min(MAX_TOTAL_CREDIT_BYTES) / self.uploaders.len();
         UploadStatus {
-            credit_bytes: share_bytes.min(MAX_CREDIT_BYTES) as u64,
+            credit_bytes: share_bytes as u64,
             progress_count: self.sender.progress_count + self.reply_count,
         }
     }

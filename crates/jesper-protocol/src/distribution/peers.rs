@@ -13,7 +13,7 @@ const MAX_BACKOFF: u64 = 3600 * SECOND;
 const FORGIVENESS_DIVISOR: u64 = 8;
 /// An answer is late if its round trip exceeds the peer's lowest by this time and by this share.
 const MAX_QUEUE_DELAY: u64 = 15 * MILLISECOND;
-const MAX_QUEUE_DELAY_PERCENT: u64 = 30;
+const MAX_QUEUE_DELAY_PERCENT: u64 = 15;
 /// The lowest round trip rises by one part in this of the elapsed time, so that it follows a longer path.
 const DRIFT_DIVISOR: u64 = 1000;
 

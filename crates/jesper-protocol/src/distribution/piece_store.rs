@@ -13,8 +13,8 @@ use jesper_types::{
 use super::{DistributionMessage, Outbox, ReplicaMask, Replicas, ValueReference, build_mask, list_indexes};
 use crate::{SECOND, context::Context, timer::has_elapsed, transfer_budget::TransferBudget};
 
-/// Five relays at this rate carry 300 MB of values a second.
-const DEFAULT_RELAY_BYTES_PER_SECOND: u64 = 250_000_000;
+/// Five relays at this rate carry 500 MB of values a second. A faster writer sends five copies of the excess.
+const DEFAULT_RELAY_BYTES_PER_SECOND: u64 = 400_000_000;
 const MAX_LAB_BYTES: usize = 128 << 20;
 /// Above this total, a lab gets at most [`RESERVED_LAB_BYTES`].
 const MAX_TOTAL_BYTES: usize = 256 << 20;

@@ -10,7 +10,7 @@ use crate::{MILLISECOND, SECOND, timer::has_elapsed};
 
 /// It takes one second at 1 Mbit/s.
 const MIN_BYTES: usize = 128 << 10;
-const MAX_BYTES: usize = 48 << 20;
+const MAX_BYTES: usize = 64 << 20;
 /// Other traffic also delays answers, and cannot shrink the window below this.
 const MIN_YIELDING_BYTES: usize = 2 << 20;
 const MIN_PIECE_BYTES: usize = 16 << 10;
@@ -27,6 +27,9 @@ const INITIAL_LATENCY: u64 = SECOND;
 /// The window doubles per latency until its first decrease. After each decrease it grows by 1/16 in the next latency,
 /// and then by 1/8 per latency.
 const GROWTH_SHIFTS: std::ops::Range<u64> = 3..4;
+/// Below [`MIN_YIELDING_BYTES`], a new window quadruples while pieces take less than this, and so less than
+/// [`MAX_LATENCY`] afterwards.
+const MAX_FAST_START_LATENCY: u64 = MAX_LATENCY / 8;
 /// The link's rate is unknown again after this time without a large value.
 const IDLE_TIMEOUT: u64 = 60 * SECOND;
 
@@ -85,7 +88,9 @@ impl Window {
     /// Records whether most replicas have answered an announcement late.
     pub fn record_answers(&mut self, now: Timestamp, are_late: bool) {
         self.late_since = are_late.then(|| self.late_since.unwrap_or(now));
-        if self.late_since.is_some_and(|since| has_elapsed(now, since, MIN_QUEUE_DURATION)) {
+        // Late answers already stop the growth, so only the first overshoot needs a fast decrease.
+        let duration = MIN_QUEUE_DURATION.max(self.decreased_at.map_or(0, |_| 2 * self.get_latency()));
+        if self.late_since.is_some_and(|since| has_elapsed(now, since, duration)) {
             // The first growth doubles the window, and has overshot further.
             let eighths = if self.decreased_at.is_some() { 7 } else { 6 };
             self.decrease_limit(now, (self.limit_bytes / 8 * eighths).max(MIN_YIELDING_BYTES));
@@ -102,7 +107,10 @@ impl Window {
     ) {
         self.used_at = now;
         if let Some(sample) = latency {
-            self.latency = Some(self.latency.map_or(sample, |smoothed| (7 * smoothed + sample) / 8));
+            // The first samples include the handshakes of new connections, and would slow the pacing.
+            let previous =
+                self.latency.filter(|&smoothed| self.decreased_at.is_some() || smoothed < 2 * sample);
+            self.latency = Some(previous.map_or(sample, |smoothed| (7 * smoothed + sample) / 8));
         }
         if self.get_latency() > MAX_LATENCY {
             self.decrease_limit(now, self.limit_bytes / 2);
@@ -114,7 +122,11 @@ impl Window {
             let shift = self.decreased_at.map_or(0, |since| {
                 GROWTH_SHIFTS.end.saturating_sub(count_rounds(since)).max(GROWTH_SHIFTS.start)
             });
-            self.limit_bytes = MAX_BYTES.min(self.limit_bytes + (byte_count >> shift));
+            let is_fast_start = self.decreased_at.is_none()
+                && self.limit_bytes < MIN_YIELDING_BYTES
+                && latency.is_some_and(|sample| sample < MAX_FAST_START_LATENCY);
+            let added_bytes = if is_fast_start { 3 * byte_count } else { byte_count >> shift };
+            self.limit_bytes = MAX_BYTES.min(self.limit_bytes + added_bytes);
         }
     }
 
@@ -144,5 +156,49 @@ impl Default for Window {
             used_at: 0,
             next_send_at: 0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the limit after each round trip in which a whole window is delivered with `latency`.
+    fn list_limits<const N: usize>(window: &mut Window, latency: u64) -> [usize; N] {
+        std::array::from_fn(|_| {
+            for _ in 0..window.limit_bytes / MIN_PIECE_BYTES {
+                window.record_delivery(SECOND, MIN_PIECE_BYTES, Some(latency), true);
+            }
+            window.limit_bytes >> 10
+        })
+    }
+
+    #[test]
+    fn new_window_quadruples_only_while_it_is_small_and_pieces_are_fast() {
+        assert_eq!(list_limits(&mut Window::default(), 125 * MILLISECOND), [512, 2048, 4096]);
+        assert_eq!(list_limits(&mut Window::default(), 400 * MILLISECOND), [256, 512, 1024]);
+    }
+
+    #[test]
+    fn latency_forgets_the_handshakes() {
+        let mut window = Window::default();
+        for latency in [450 * MILLISECOND, 125 * MILLISECOND] {
+            window.record_delivery(SECOND, MIN_PIECE_BYTES, Some(latency), true);
+        }
+        assert_eq!(window.get_latency(), 125 * MILLISECOND);
+    }
+
+    #[test]
+    fn only_the_first_decrease_follows_a_brief_delay() {
+        let mut window =
+            Window { limit_bytes: 32 << 20, latency: Some(125 * MILLISECOND), ..Window::default() };
+        let limits = [(SECOND, 100), (2 * SECOND, 100), (3 * SECOND, 250)].map(|(start, duration_ms)| {
+            for (now, are_late) in [(start, false), (start, true), (start + duration_ms * MILLISECOND, true)]
+            {
+                window.record_answers(now, are_late);
+            }
+            window.limit_bytes >> 20
+        });
+        assert_eq!(limits, [24, 24, 21]);
     }
 }

@@ -1,13 +1,24 @@
 //! Spreads evidence. Common items go to every node. Excess items (see `evidence_set`) go to the directory nodes, which
 //! pass them to their own labs' nodes, so that those stop the shard if they hold it and renew the offender's penalty.
+//!
+//! A flood through the pool costs every node about 18 packets, so only the first item of a burst takes it. Every item is
+//! flooded among the directory nodes, which pass a round's items to their labs in one message per node.
 
 use std::collections::BTreeSet;
 
 use jesper_types::*;
 use rand::seq::IteratorRandom;
 
-use super::{Gossip, GossipMessage, evidence_times::extends_penalty, message::send_message, overlay::Group};
+use super::{
+    Gossip, GossipMessage,
+    evidence_times::extends_penalty,
+    message::{send_batches, send_message},
+    overlay::Group,
+};
 use crate::{context::Context, gossip_message::ForkTime};
+
+/// An item that follows another one within this time belongs to a burst.
+const BURST_INTERVAL_US: u64 = 2_000_000;
 
 impl Gossip {
     /// Verifies, stores and spreads `evidence`.
@@ -53,9 +64,15 @@ impl Gossip {
         self.penalties.record_fork(context, &evidence, context.get_wall_time());
         record_root_conflict(context, &evidence);
         let is_excess = self.evidence.is_excess(&evidence);
-        let group = if is_excess { Group::Directory } else { Group::Pool };
-        self.forward_items(context, group, from, std::slice::from_ref(&evidence), GossipMessage::Evidence);
-        if is_excess && self.is_directory_node {
+        let mut recipients = match is_excess {
+            true => self.overlay.list_neighbours(&[Group::Directory], context.now),
+            false => self.select_common_recipients(context, from, &evidence),
+        };
+        recipients.retain(|node| ![from, context.me.node].contains(node));
+        send_batches(context, recipients, std::slice::from_ref(&evidence), GossipMessage::Evidence);
+        if !is_excess && self.is_directory_node {
+            self.unsent_evidence.push(evidence.clone());
+        } else if self.is_directory_node {
             for node in context.membership.list_lab_nodes(&context.me.node.lab) {
                 send_message(
                     context,
@@ -66,6 +83,44 @@ impl Gossip {
         }
         self.new_evidence.push(evidence);
         Ok(())
+    }
+
+    /// Each directory node serves an equal part of the lab. Summaries serve the part of one that is down.
+    pub(super) fn pass_evidence_to_lab(&mut self, context: &mut Context) {
+        let (items, lab) = (std::mem::take(&mut self.unsent_evidence), context.me.node.lab);
+        if items.is_empty() {
+            return;
+        }
+        let senders = context.membership.list_directory_nodes(&lab);
+        if let Some(index) = senders.iter().position(|node| *node == context.me.node) {
+            let nodes = context.membership.list_lab_nodes(&lab).into_iter();
+            let recipients = nodes.skip(senders.len() + index).step_by(senders.len());
+            send_batches(context, recipients, &items, GossipMessage::Evidence);
+        }
+    }
+
+    fn select_common_recipients(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        evidence: &Evidence,
+    ) -> BTreeSet<NodeId> {
+        let is_origin = from == context.me.node;
+        let previous_time = self.evidence_added_at.replace(context.now);
+        let is_first = previous_time.is_none_or(|time| context.has_elapsed(time, BURST_INTERVAL_US));
+        let groups = [
+            is_first.then_some(Group::Pool),
+            (is_origin || self.is_directory_node).then_some(Group::Directory),
+        ];
+        let mut recipients =
+            self.overlay.list_neighbours(&Vec::from_iter(groups.into_iter().flatten()), context.now);
+        // The shard's members must stop without waiting for a round.
+        for branch in evidence.as_fork().filter(|_| is_origin).into_iter().flat_map(|fork| &fork.branches) {
+            let members = branch.descriptor.replicas.into_iter().chain([branch.head.signer]);
+            recipients
+                .extend(members.map(|member| member.node).filter(|node| context.membership.is_active(node)));
+        }
+        recipients
     }
 
     pub(super) fn handle_excess_evidence(

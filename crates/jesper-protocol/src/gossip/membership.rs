@@ -107,6 +107,9 @@ impl Gossip {
         if membership.generation() != context.membership.generation() {
             context.membership = Arc::new(membership);
         }
+        if has_changed_nodes {
+            context.record_retirements();
+        }
         result
     }
 
@@ -147,6 +150,7 @@ impl Gossip {
         }
         record_active_level(&mut context.ledger, &context.membership);
         context.shard_registry.add_first_shards(&context.membership);
+        context.record_retirements();
         self.forwarded = ForwardedMembership::new(context);
         self.rebuild_overlay(context);
         if context.me.incarnation > 0 {

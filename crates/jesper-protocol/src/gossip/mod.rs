@@ -19,12 +19,12 @@ mod summaries;
 mod tests;
 mod usage;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
+use jesper_types::{Evidence, LabId, NodeId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
 use self::membership::{ForwardedMembership, UpdateReports};
@@ -59,12 +59,12 @@ pub(crate) struct Gossip {
     reservation_recovery: ReservationRecovery,
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
+    /// When this node last stored a common item of evidence.
+    evidence_added_at: Option<Timestamp>,
+    /// The evidence that this directory node passes to its lab in the next round.
+    unsent_evidence: Vec<Evidence>,
     penalties: penalties::Penalties,
     time_queries: evidence_times::TimeQueries,
-    /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
-    recent_successions: VecDeque<ShardId>,
-    /// The successions for the next message to each directory neighbour, with their sources.
-    unsent_successions: Vec<(NodeId, Arc<jesper_types::Succession>)>,
     sizes: SizeTable,
     changed_sizes: Vec<Arc<ShardSize>>,
     /// Sizes of shards that this node does not know yet, with the round in which they arrived.
@@ -147,6 +147,7 @@ impl Gossip {
             OwnerChecksums(checksums) => self.handle_owner_checksums(context, from, checksums),
             DirectoryRequest(shards) => self.answer_directory_request(context, from, &shards),
             Successions(successions) => self.handle_successions(context, from, successions),
+            Seals(seals) => self.request_successions(context, from, seals),
             Sizes(sizes) => self.handle_sizes(context, sizes),
             FirstSizes(sizes) => self.handle_first_sizes(context, from, sizes),
             UsageRequest => self.answer_usage_request(context, from),
@@ -162,11 +163,15 @@ impl Gossip {
             self.run_round(context);
         }
         self.flush_sizes(context);
+        if !self.is_directory_node {
+            context.unannounced_seals.clear();
+        }
         // One packet per neighbour and round carries all directory changes, however many the pool has.
-        if !(self.unsent_successions.is_empty() && self.changed_sizes.is_empty())
+        if !(context.unannounced_seals.is_empty() && self.changed_sizes.is_empty())
             && context.poll_interval(&mut self.flooded_at, ROUND_INTERVAL_US)
         {
-            self.flush_successions(context);
+            let seals = std::mem::take(&mut context.unannounced_seals);
+            self.forward_items(context, Group::Directory, context.me.node, &seals, GossipMessage::Seals);
             let sizes = std::mem::take(&mut self.changed_sizes);
             self.forward_items(context, Group::Directory, context.me.node, &sizes, GossipMessage::Sizes);
         }
@@ -174,7 +179,7 @@ impl Gossip {
 
     /// Returns whether [`Self::handle_tick`] has something to send before the next round.
     pub(crate) fn awaits_tick(&self, context: &Context) -> bool {
-        !self.unsent_successions.is_empty()
+        self.is_directory_node && !context.unannounced_seals.is_empty()
             || !self.changed_sizes.is_empty()
             || self.reports.has_unsent_sizes()
             || self.forwarded.generation != context.membership.generation()
@@ -194,7 +199,7 @@ impl Gossip {
         self.round_started_at = context.now;
         self.sent_requests.clear();
         self.answer_counts.clear();
-        self.trim_recent_successions();
+        self.pass_evidence_to_lab(context);
         self.send_due_summaries(context);
         self.run_usage_round(context);
         self.repeat_excess_evidence(context);

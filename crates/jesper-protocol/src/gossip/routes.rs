@@ -16,7 +16,8 @@ use crate::{
 const MAX_ANSWER_ITEMS: usize = 256;
 /// The most owners that one gossip round repairs.
 const MAX_OWNERS_PER_ROUND: usize = 8;
-const RECENT_SUCCESSION_COUNT: usize = 64;
+/// An answer then has room for the descendants of each seal too.
+const MAX_SEALS_PER_REQUEST: usize = MAX_ANSWER_ITEMS / 4;
 
 impl Gossip {
     /// Spreads a succession that this node, its writer, has certified and added to its directory.
@@ -46,9 +47,7 @@ impl Gossip {
         for succession in successions {
             let Some(owner) = get_owner(&succession) else { break };
             match context.add_succession(&succession) {
-                Ok(is_new) => {
-                    accepted.extend(self.mark_forwarded(context, &succession, is_new).then_some(succession))
-                }
+                Ok(is_new) => accepted.extend((is_new && owner == context.me.node.lab).then_some(succession)),
                 Err(error) => {
                     match error {
                         VerifyError::UnknownShard(_) => self.request_routes(context, from, owner),
@@ -58,23 +57,26 @@ impl Gossip {
                 }
             }
         }
-        if self.is_directory_node {
-            self.unsent_successions.extend(accepted.iter().map(|succession| (from, succession.clone())));
-        }
-        accepted.retain(|succession| get_owner(succession) == Some(context.me.node.lab));
         self.forward_items(context, Group::Lab, from, &accepted, GossipMessage::Successions);
     }
 
-    /// Forwards the successions of one tick together, so that the message rate does not grow with the pool's seals.
-    pub(super) fn flush_successions(&mut self, context: &mut Context) {
-        if self.unsent_successions.is_empty() {
-            return;
-        }
-        let unsent = std::mem::take(&mut self.unsent_successions);
-        for neighbour in self.overlay.list_neighbours(&[Group::Directory], context.now) {
-            let foreign = unsent.iter().filter(|(source, _)| *source != neighbour);
-            let successions = Vec::from_iter(foreign.map(|(_, succession)| succession.clone()));
-            send_batches(context, [neighbour], &successions, GossipMessage::Successions);
+    /// Asks `from` for those of its new `seals` that this node lacks. A succession is 35 times as large as its announcement,
+    /// and a flood would deliver it three times.
+    pub(super) fn request_successions(
+        &self,
+        context: &mut Context,
+        from: NodeId,
+        mut seals: Vec<[ShardId; 2]>,
+    ) {
+        let registry = &context.shard_registry;
+        seals.retain(|[parent, successor]| {
+            self.shares_directory(context, &from)
+                && registry.has_shard(parent)
+                && !registry.has_shard(successor)
+        });
+        for part in seals.chunks(MAX_SEALS_PER_REQUEST) {
+            let shards = part.iter().map(|[parent, _]| (*parent, self.sizes.get_counter(parent))).collect();
+            send_message(context, from, GossipMessage::DirectoryRequest(shards));
         }
     }
 
@@ -136,25 +138,6 @@ impl Gossip {
         for (owner, _) in checksums.into_iter().take(MAX_OWNERS_PER_ROUND) {
             self.request_routes(context, from, owner);
         }
-    }
-
-    pub(super) fn trim_recent_successions(&mut self) {
-        self.recent_successions
-            .drain(..self.recent_successions.len().saturating_sub(RECENT_SUCCESSION_COUNT));
-    }
-
-    /// Returns whether to forward `succession`. A replica has already learned it from its writer, so it forwards
-    /// the first copy that reaches it by gossip.
-    fn mark_forwarded(&mut self, context: &Context, succession: &Arc<Succession>, is_new: bool) -> bool {
-        let parent = succession.parent();
-        if !succession.seal.successors.iter().any(|successor| successor.has_replica_node(&context.me.node)) {
-            return is_new;
-        }
-        // The certificate of a copy that is not new has not been verified, unless it equals the stored one.
-        let is_first_copy = !self.recent_successions.contains(&parent)
-            && context.shard_registry.get_succession(&parent).as_ref() == Some(succession);
-        self.recent_successions.extend(is_first_copy.then_some(parent));
-        is_first_copy
     }
 
     pub(super) fn shares_directory(&self, context: &Context, peer: &NodeId) -> bool {

@@ -23,12 +23,19 @@ struct Network {
     /// These nodes neither send nor receive.
     isolated: BTreeSet<NodeId>,
     message_count: usize,
+    succession_count: usize,
 }
 
 impl Network {
     fn new(node_counts: &[usize]) -> Self {
         let pool = GeneratedPool::new(1, node_counts, PoolSettings::default());
-        let mut network = Self { pool, nodes: BTreeMap::new(), isolated: BTreeSet::new(), message_count: 0 };
+        let mut network = Self {
+            pool,
+            nodes: BTreeMap::new(),
+            isolated: BTreeSet::new(),
+            message_count: 0,
+            succession_count: 0,
+        };
         for node in network.pool.membership.clone().list_nodes() {
             network.start_node(
                 node,
@@ -72,6 +79,9 @@ impl Network {
     }
 
     fn deliver_message(&mut self, from: NodeId, to: NodeId, message: GossipMessage) {
+        if let GossipMessage::Successions(successions) = &message {
+            self.succession_count += successions.len();
+        }
         let (gossip, context) = self.nodes.get_mut(&to).unwrap();
         gossip.handle_message(context, from, message);
     }
@@ -344,8 +354,38 @@ fn successions_reach_exactly_the_owner_and_directory_nodes() {
     assert_eq!(network.count_nodes(knows_all), 6 + 7 * DIRECTORY_NODE_COUNT);
 }
 
+/// The ticks of this network coincide, so more neighbours announce a seal at once than in a real pool.
 #[test]
-fn directory_node_forwards_the_successions_of_one_tick_together() {
+fn directory_nodes_receive_a_succession_less_than_twice_on_average() {
+    let mut network = Network::new(&[3; 20]);
+    let (owner, split) =
+        (network.pool.labs[0].id, network.create_split(&network.get_first_descriptor(), 1, 100));
+    network.run_for(10 * SECOND);
+    network.inject_message(GossipMessage::Successions(vec![split]));
+    network.run_for(3 * SECOND);
+    assert_eq!(network.count_nodes(|_, context| context.shard_registry.count_shards(&owner) == 2), 60);
+    assert!(network.succession_count < 2 * 60, "{} copies", network.succession_count);
+}
+
+#[test]
+fn announcer_that_withholds_a_succession_does_not_delay_it() {
+    let mut network = Network::new(&[3; 20]);
+    let (owner, split) =
+        (network.pool.labs[0].id, network.create_split(&network.get_first_descriptor(), 1, 100));
+    network.run_for(10 * SECOND);
+    let announcer = network.pool.labs[7].get_node(0);
+    network.isolated = [announcer].into();
+    let seals = vec![[split.parent(), split.seal.successors[0].compute_id()]];
+    for node in Vec::from_iter(network.nodes.keys().copied()) {
+        network.deliver_message(announcer, node, GossipMessage::Seals(seals.clone()));
+    }
+    network.inject_message(GossipMessage::Successions(vec![split]));
+    network.run_for(3 * SECOND);
+    assert_eq!(network.count_nodes(|_, context| context.shard_registry.count_shards(&owner) == 2), 59);
+}
+
+#[test]
+fn directory_node_announces_the_successions_of_one_tick_together() {
     let mut network = Network::new(&[1; 8]);
     let first = network.create_split(&network.get_first_descriptor(), 1, 100);
     let second = network.create_split(&first.seal.successors[1], 2, 200);
@@ -356,7 +396,7 @@ fn directory_node_forwards_the_successions_of_one_tick_together() {
     let (gossip, context) = network.nodes.get_mut(&network.pool.labs[0].get_node(0)).unwrap();
     gossip.handle_tick(context);
     let batch_lengths = context.outbox.outputs.iter().filter_map(|output| match output {
-        Output::Send(_, PeerMessage::Gossip(GossipMessage::Successions(batch))) => Some(batch.len()),
+        Output::Send(_, PeerMessage::Gossip(GossipMessage::Seals(batch))) => Some(batch.len()),
         _ => None,
     });
     assert_eq!(BTreeSet::from_iter(batch_lengths), [2].into());
@@ -445,6 +485,50 @@ fn idle_node_sends_a_message_every_few_seconds_at_any_pool_size() {
         let message_count = network.message_count / network.nodes.len();
         assert!((6..=24).contains(&message_count), "{message_count} messages per node of {node_counts:?}");
     }
+}
+
+#[test]
+fn burst_of_forks_reaches_every_node_with_few_messages() {
+    const FORK_COUNT: usize = 50;
+    let mut network = Network::new(&[20; 10]);
+    network.run_for(18 * SECOND);
+    network.isolated = [network.pool.labs[3].get_node(0), network.pool.labs[4].get_node(1)].into();
+    network.message_count = 0;
+    for index in 0..FORK_COUNT {
+        let evidence = network.create_fork(index as u64, [1, 2]);
+        let (gossip, context) = network.nodes.get_mut(&network.pool.labs[index % 10].get_node(9)).unwrap();
+        gossip.publish_evidence(context, evidence).unwrap();
+        network.run_for(SECOND / 5);
+    }
+    // A flood of each item would take five messages per node.
+    assert!(
+        network.message_count < 2 * FORK_COUNT * network.nodes.len(),
+        "{} messages",
+        network.message_count
+    );
+    let has_all = |gossip: &Gossip| gossip.list_evidence().count() == FORK_COUNT;
+    network.run_for(SECOND / 2);
+    assert_eq!(network.count_nodes(|gossip, _| gossip.is_directory_node && has_all(gossip)), 28);
+    network.run_for(4 * SECOND);
+    assert_eq!(network.count_nodes(|gossip, _| has_all(gossip)), 198);
+}
+
+/// The forks follow each other so closely that only the first is flooded.
+#[test]
+fn burst_of_forks_spreads_while_every_directory_node_is_silent() {
+    const FORK_COUNT: usize = 10;
+    let mut network = Network::new(&[20; 10]);
+    network.run_for(18 * SECOND);
+    let directory_nodes = network.nodes.iter().filter(|(_, (gossip, _))| gossip.is_directory_node);
+    network.isolated = directory_nodes.map(|(node, _)| *node).collect();
+    for index in 0..FORK_COUNT {
+        let evidence = network.create_fork(index as u64, [1, 2]);
+        let (gossip, context) = network.nodes.get_mut(&network.pool.labs[index % 10].get_node(9)).unwrap();
+        gossip.publish_evidence(context, evidence).unwrap();
+        network.run_for(SECOND);
+    }
+    network.run_for(15 * SECOND);
+    assert_eq!(network.count_nodes(|gossip, _| gossip.list_evidence().count() == FORK_COUNT), 170);
 }
 
 #[test]

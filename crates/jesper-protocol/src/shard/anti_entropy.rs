@@ -14,6 +14,7 @@ use crate::{
     context::Context,
     gossip::Gossip,
     message::{Report, ShardMessage},
+    request_pacing::PacedRequest,
 };
 
 const ROTATION_INTERVAL: u64 = 1500 * MILLISECOND;
@@ -69,6 +70,19 @@ impl LocalShard {
         self.send_message(context, to, ShardMessage::Report(self.build_report(context)));
     }
 
+    pub(super) fn answer_probe(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        from: NodeId,
+        probe: Arc<Report>,
+    ) {
+        let probe_sent_at = Some(probe.sent_at);
+        self.handle_report(context, gossip, from, probe);
+        let report = Report { probe_sent_at, ..Arc::unwrap_or_clone(self.build_report(context)) };
+        self.send_message(context, from, ShardMessage::Report(report.into()));
+    }
+
     pub(super) fn send_probe(&self, context: &mut Context, to: NodeId) {
         self.send_probes(context, [to]);
     }
@@ -93,6 +107,16 @@ impl LocalShard {
         }
     }
 
+    /// Makes this node of the owner copy the index, starting from the reports that it already has.
+    pub(super) fn prefetch_index(&mut self, context: &mut Context) {
+        if !self.anti_entropy.has_learn_request || !self.is_following(context) {
+            self.handle_learn(context);
+            if self.reports.iter().any(|(_, report)| report.certified.is_some()) {
+                self.note_gap(context, self.find_reported_certified_counter(context));
+            }
+        }
+    }
+
     pub(super) fn handle_report(
         &mut self,
         context: &mut Context,
@@ -111,6 +135,11 @@ impl LocalShard {
             return;
         }
         context.add_clock_sample(from, report.sent_at);
+        if let Some(round_trip) =
+            report.probe_sent_at.and_then(|time| context.get_wall_time().checked_sub(time))
+        {
+            context.peers.pacing.record_round_trip(from, round_trip, context.now);
+        }
         if from.lab == self.descriptor().owner {
             self.list_reachable_writers(context)
                 .into_iter()
@@ -258,9 +287,12 @@ impl LocalShard {
     fn send_probes(&self, context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
         let report = self.build_report(context);
         for node in nodes {
-            if context.peers.liveness.admit_report_request(node, self.shard.id) {
+            // A candidate needs recent reports from four replicas at once.
+            let is_due = self.role.is_candidate()
+                || context.peers.pacing.admit_request(node, self.shard.id, PacedRequest::Probe, context.now);
+            if is_due && context.peers.liveness.admit_report_request(node, self.shard.id) {
                 self.send_message(context, node, ShardMessage::Probe(report.clone()));
-            } else {
+            } else if is_due {
                 context.probe_node(node);
             }
         }
@@ -278,6 +310,7 @@ impl LocalShard {
             .filter(|(counter, _)| last_head.is_some_and(|head| head.counter == *counter));
         Arc::new(Report {
             sent_at: context.get_wall_time(),
+            probe_sent_at: None,
             incarnation: context.me.incarnation,
             promised_term: self.promise_state.term(),
             is_forked: self.find_stopping_fork(context).is_some(),

@@ -18,11 +18,13 @@ const MAX_PIPELINE_LENGTH: usize = 16;
 const MAX_PIPELINE_BYTES: usize = (8 << 20) - (512 << 10);
 /// These limits apply instead for this time after the replicas have reported ample space.
 const WIDE_PIPELINE_LENGTH: usize = 64;
-const WIDE_PIPELINE_BYTES: usize = 32 << 20;
+const WIDE_PIPELINE_BYTES: usize = 48 << 20;
 const WIDE_PIPELINE_DURATION: u64 = SECOND;
 /// The largest commit of values up to the 1 MiB of a chunk.
 const MAX_CHUNK_COMMIT_BYTES: usize = 3 << 20;
 const RETRANSMIT_INTERVAL: u64 = 400 * MILLISECOND;
+/// The bound for waits that follow the latency.
+const MAX_RETRANSMIT_INTERVAL: u64 = 2 * SECOND;
 /// A certificate waits at most this long for a commit that carries it.
 const MAX_CERTIFICATE_DELAY: u64 = SECOND;
 
@@ -36,7 +38,10 @@ pub(super) struct CommitPipeline {
     /// Per replica, the sequence up to which its waiting reads need certificates.
     awaited_sequences: [Option<u64>; REPLICA_COUNT],
     retransmitted_at: Timestamp,
+    confirmations_reset_at: Timestamp,
     certified_at: Timestamp,
+    /// The time that the last certified commit took.
+    latency: u64,
     wide_until: Timestamp,
 }
 
@@ -65,7 +70,9 @@ impl CommitPipeline {
             awaited_certificate: None,
             awaited_sequences: [None; REPLICA_COUNT],
             retransmitted_at: now,
+            confirmations_reset_at: now,
             certified_at: now,
+            latency: 0,
             wide_until: 0,
         }
     }
@@ -169,6 +176,9 @@ impl CommitPipeline {
     pub fn complete_commits(&mut self, notice: CertificateNotice, now: Timestamp) -> Vec<PendingCommit> {
         let count = self.commits.partition_point(|pending| pending.commit.head.counter <= notice.counter);
         (self.unsent_certificate, self.certified_at) = (Some(notice), now);
+        if let Some(pending) = self.commits.iter().take(count).next_back() {
+            self.latency = now.saturating_sub(pending.signed_at);
+        }
         self.commits.drain(..count).collect()
     }
 
@@ -213,11 +223,16 @@ impl CommitPipeline {
         has_elapsed(now, self.certified_at, MAX_CERTIFICATE_DELAY)
     }
 
-    /// Returns whether the writer must ask for the missing receipts and confirmations again.
+    /// Returns whether the writer must ask for the missing receipts and confirmations again. It need not while
+    /// certificates arrive, or while the commits are only as slow as the last one.
     pub fn poll_retransmission(&mut self, now: Timestamp) -> bool {
-        let is_due =
-            self.is_stalled(now) && poll_interval(now, &mut self.retransmitted_at, RETRANSMIT_INTERVAL);
-        if is_due {
+        let Some(oldest) = self.commits.front() else { return false };
+        let limit_interval = |interval: u64| interval.clamp(RETRANSMIT_INTERVAL, MAX_RETRANSMIT_INTERVAL);
+        let wait = now.abs_diff(oldest.signed_at.max(self.certified_at));
+        let is_due = wait >= RETRANSMIT_INTERVAL
+            && self.has_waited_for_certificate(now, limit_interval(2 * self.latency))
+            && poll_interval(now, &mut self.retransmitted_at, RETRANSMIT_INTERVAL);
+        if is_due && poll_interval(now, &mut self.confirmations_reset_at, limit_interval(wait)) {
             self.commits.iter_mut().for_each(|pending| pending.receipts.reset_requests());
         }
         is_due
@@ -338,6 +353,17 @@ mod tests {
             [vec![], vec![1]]
         );
         assert!(!pipeline.is_empty() && !pipeline.has_unanswered_writes());
+    }
+
+    #[test]
+    fn retransmission_waits_for_twice_the_last_latency() {
+        for (latency_ms, expected_ms) in [(0, 400), (300, 700), (700, 1400), (5000, 5400)] {
+            let mut pipeline = Fixture::new().pipeline;
+            pipeline.complete_commits(build_notice(0), START_TIME + latency_ms * MILLISECOND);
+            let mut times_ms = (latency_ms..).step_by(100);
+            let is_due = |time_ms: &u64| pipeline.poll_retransmission(START_TIME + time_ms * MILLISECOND);
+            assert_eq!(times_ms.find(is_due), Some(expected_ms));
+        }
     }
 
     #[test]

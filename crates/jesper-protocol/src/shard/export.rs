@@ -8,7 +8,7 @@ use jesper_types::*;
 
 use super::{
     LocalShard, ancestor_state::get_transfer_target, log::ShardLog, lost_values::find_lost_value_end,
-    validation::opens_term,
+    placement::is_permanently_removed, validation::opens_term,
 };
 use crate::{
     SECOND,
@@ -97,7 +97,7 @@ impl Exports {
         let missing_copy_count =
             shard.descriptor.replicas.iter().filter(|replica| context.is_down(&replica.node)).count();
         while let Some(transfer) = self.0.get_mut(&to)
-            && transfer.can_send_page(context, shard.id, &to)
+            && transfer.can_send_page(context, shard, &to)
             && (context.budgets.exported_item_count < MAX_ITEMS_PER_PAGE
                 || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
         {
@@ -116,6 +116,10 @@ impl Exports {
                     context.budgets.exported_item_count += page.items.len();
                     if transfer.has_values {
                         context.budgets.transfer.record_page(to.lab, byte_count, missing_copy_count);
+                        if !is_repair(context, shard, &to) {
+                            let surcharge = compute_surcharge(context, byte_count);
+                            context.budgets.transfer.add_surcharge(&to.lab, surcharge);
+                        }
                     }
                     let is_last = page.is_last;
                     (
@@ -140,18 +144,22 @@ impl Exports {
 }
 
 impl Transfer {
-    fn can_send_page(&self, context: &Context, shard: ShardId, to: &NodeId) -> bool {
+    fn can_send_page(&self, context: &Context, shard: &Shard, to: &NodeId) -> bool {
         self.window.has_room()
             && !ReadTicket::is_pending(&self.ticket)
-            && !(self.has_values && context.peers.withheld_values.has_request((shard, to.lab)))
-            && (context.budgets.transfer.can_send_page(&to.lab) || !self.has_values || self.next_index == 0)
+            && !(self.has_values && context.peers.withheld_values.has_request((shard.id, to.lab)))
+            && (!self.has_values
+                || self.next_index == 0
+                || context.budgets.transfer.can_send_page(&to.lab)
+                    && (context.budgets.transfer.permits_move(&to.lab, false)
+                        || is_repair(context, shard, to)))
     }
 }
 
 impl LocalShard {
     /// Returns whether a page waits for nothing but the next flush.
     pub fn has_pending_page(&self, context: &Context) -> bool {
-        self.exports.0.iter().any(|(node, transfer)| transfer.can_send_page(context, self.shard.id, node))
+        self.exports.0.iter().any(|(node, transfer)| transfer.can_send_page(context, &self.shard, node))
     }
 
     pub(super) fn handle_fetch(&mut self, context: &mut Context, from: NodeId, request: FetchRequest) {
@@ -180,7 +188,10 @@ impl LocalShard {
         let can_export = (state.keeps_values() || !request.with_values)
             && self.exports.0.len() < MAX_EXPORT_COUNT
             && self.exports.0.keys().filter(|node| node.lab == from.lab).count() < MAX_EXPORTS_PER_LAB
-            && (!request.with_values || context.budgets.transfer.can_start_transfer(&from.lab))
+            && (!request.with_values
+                || context.budgets.transfer.can_start_transfer(&from.lab)
+                    && (context.budgets.transfer.permits_move(&from.lab, true)
+                        || is_repair(context, &self.shard, &from)))
             && request
                 .byte_count_limit
                 .is_none_or(|limit| context.ledger.get_settled_summary(&self.shard.id).byte_count < limit);
@@ -234,6 +245,25 @@ impl LocalShard {
                 .list_tail_heads()
                 .any(|head| self.get_log(context).read_tail_commit(head).is_none())
     }
+}
+
+/// Returns the surcharge for a page of `byte_count`. A move that repairs nothing gets only spare CPU time:
+/// a group divides when its replicas are busiest, and each of them then sends a copy (journal/needless-moves.md).
+fn compute_surcharge(context: &Context, byte_count: usize) -> u64 {
+    let factor =
+        context.membership.limits().repair_bytes_per_second / context.machine.compute_spare_transfer_rate();
+    factor.saturating_sub(1).saturating_mul(byte_count as u64)
+}
+
+/// Returns whether `to` is a replica that catches up, or a replica may have to be replaced.
+fn is_repair(context: &Context, shard: &Shard, to: &NodeId) -> bool {
+    shard.descriptor.replicas.iter().any(|replica| {
+        replica.node == *to
+            || context.is_down(&replica.node)
+            || context.get_suspicion(&replica.node).is_some()
+            || !context.membership.is_active(&replica.node)
+            || is_permanently_removed(context, replica)
+    })
 }
 
 /// Reads only the commits that the reply holds, because a tail can be 24 times as large.

@@ -198,8 +198,7 @@ impl LocalShard {
                 if is_from_owner && report.is_writer {
                     self.handle_writer_probe(context);
                 }
-                self.handle_report(context, gossip, from, report);
-                self.send_report(context, from);
+                self.answer_probe(context, gossip, from, report);
             }
             ShardMessage::Report(report) => self.handle_report(context, gossip, from, report),
             ShardMessage::Prepare { term, incarnation } if is_from_owner => {
@@ -221,7 +220,7 @@ impl LocalShard {
             ShardMessage::RequestTakeover(request) if is_from_owner && self.is_owner(context) => {
                 self.handle_takeover_request(context, from, request)
             }
-            ShardMessage::Witness(witness) => self.handle_witness(context, from, *witness),
+            ShardMessage::Witness(witness, ages) => self.handle_witness(context, from, *witness, ages),
             ShardMessage::RequestMove(node) => self.handle_move_request(context, from, node),
             ShardMessage::RequestLogState(request_id) => self.send_log_state(context, from, request_id),
             ShardMessage::LogState(state) => self.handle_log_state(context, gossip, from, *state),

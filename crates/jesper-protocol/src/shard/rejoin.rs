@@ -12,6 +12,7 @@ use crate::{
     context::Context,
     gossip::Gossip,
     message::{LogState, ShardMessage},
+    request_pacing::PacedRequest,
 };
 
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
@@ -127,6 +128,9 @@ impl LocalShard {
             return;
         }
         for node in self.recovery.poll_requests(context.now, &log, context.lacks_lease()) {
+            if !context.peers.pacing.admit_request(node, self.shard.id, PacedRequest::LogState, context.now) {
+                continue;
+            }
             if log.is_compared_member() {
                 context.probe_node(node);
             }

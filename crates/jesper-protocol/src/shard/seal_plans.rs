@@ -14,6 +14,7 @@ use crate::{SECOND, context::Context, message::ShardMessage};
 /// Every move adds a succession that the pool keeps, so a replica's lab can request one only this often per range.
 const MOVE_REQUEST_INTERVAL: u64 = 24 * 3600 * SECOND;
 const MIN_BALANCING_TERM_DURATION: u64 = 60 * SECOND;
+const MIN_IDLE_DURATION: u64 = 5 * SECOND;
 
 impl LocalShard {
     /// Starts a split before `key`, or at the median.
@@ -107,10 +108,13 @@ impl LocalShard {
             self.shard.base().is_some_and(|base| base.counter.term != writer.term)
                 && !context.has_elapsed(writer.started_at, MIN_BALANCING_TERM_DURATION)
         });
+        // A small replica frees too little space to pay for its seal, which delays writes and outdates every reader's route.
+        let is_idle = context.has_spare_cpu()
+            && context.budgets.written_at.is_none_or(|time| context.has_elapsed(time, MIN_IDLE_DURATION));
         if self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
             && !follows_failover
-            && (context.has_spare_cpu()
+            && (is_idle
                 || context.ledger.get_summary(&self.shard.id).byte_count
                     > context.membership.limits().split_byte_count / 4)
         {

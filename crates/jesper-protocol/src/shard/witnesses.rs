@@ -15,7 +15,11 @@ use super::{
     election::Election,
     placement::{is_permanently_removed, may_be_unknown_to_peers},
 };
-use crate::{SECOND, context::Context, message::ShardMessage};
+use crate::{
+    SECOND,
+    context::Context,
+    message::{RetirementAges, ShardMessage},
+};
 
 const WITNESS_TIMEOUT: u64 = 3 * SECOND;
 
@@ -40,7 +44,7 @@ impl<'a> WitnessSearch<'a> {
     }
 
     pub fn request_witnesses(&self, context: &mut Context) {
-        self.start_lease_wait(context);
+        self.update_lease_wait(context);
         let is_waiting = context.get_remaining_lease_wait(&self.shard.descriptor) > Some(0);
         // Another shard may have started the wait, and a directory node may know this one's seal.
         if is_waiting && !self.election.witnesses().is_empty() {
@@ -92,19 +96,19 @@ impl<'a> WitnessSearch<'a> {
             .collect()
     }
 
-    fn start_lease_wait(&self, context: &mut Context) {
+    fn update_lease_wait(&self, context: &mut Context) {
         let descriptor = &self.shard.descriptor;
-        if !awaits_lease_expiry(context, descriptor) || context.get_remaining_lease_wait(descriptor).is_some()
-        {
+        if !awaits_lease_expiry(context, descriptor) {
             return;
         }
-        let nodes = &self.directory_nodes;
-        let witnesses = nodes.iter().filter_map(|node| self.election.witnesses().get(node));
-        if 2 * witnesses.filter(|witness| covers_removals(context, descriptor, witness)).count()
-            >= nodes.len()
+        let witnesses = self.directory_nodes.iter().filter_map(|node| self.election.witnesses().get(node));
+        let covering = witnesses.filter(|witness| covers_removals(context, descriptor, witness));
+        let ages = covering.map(|witness| self.election.get_retirement_ages(witness)).collect();
+        let is_first = context.get_remaining_lease_wait(descriptor).is_none();
+        context.update_lease_wait(descriptor, ages);
+        if let Some(wait) = context.get_remaining_lease_wait(descriptor).filter(|wait| is_first && *wait > 0)
         {
-            context.start_lease_wait(descriptor);
-            let wait_seconds = context.membership.get_lease_wait_us() / SECOND;
+            let wait_seconds = wait.div_ceil(SECOND);
             tracing::warn!(shard = ?self.shard.id, wait_seconds, "a forced seal waits for the leases of retired replicas");
         }
     }
@@ -120,7 +124,8 @@ pub(crate) fn send_witness(context: &mut Context, to: NodeId, shard: &Shard) {
     let remaining_count = count_remaining_replicas(context, &shard.descriptor) as u8;
     let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.get_wall_time() };
     let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
-    context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
+    let ages = context.get_retirement_ages(&shard.descriptor);
+    context.send_shard_message(to, shard.id, ShardMessage::Witness(witness, ages));
 }
 
 impl LocalShard {
@@ -132,12 +137,18 @@ impl LocalShard {
         WitnessSearch::new(context, &self.shard, election, self.may_have_lost_values(context))
     }
 
-    pub(super) fn handle_witness(&mut self, context: &Context, from: NodeId, witness: Signed<Witness>) {
+    pub(super) fn handle_witness(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        witness: Signed<Witness>,
+        ages: RetirementAges,
+    ) {
         if let Some(election) = self.role.as_candidate_mut()
             && (witness.node, witness.shard) == (from, self.shard.id)
             && context.verifier.verify(&from.key, &witness).is_ok()
         {
-            election.add_witness(witness);
+            election.add_witness(witness, ages);
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::{SECOND, context::Context};
 
 const WINDOW_DURATION: u64 = 3 * SECOND;
 /// Half of what one shard's pipeline carries at a round trip of 80 ms. Unlike the update rate, it divides no group.
-const SPLIT_BYTES_PER_SECOND: u64 = 128 << 20;
+const SPLIT_BYTES_PER_SECOND: u64 = 256 << 20;
 const MAX_SAMPLE_COUNT: usize = 128;
 /// A split is useful if each half gets at least one in this many updates.
 const MAX_IMBALANCE: usize = 4;
@@ -41,7 +41,7 @@ struct Window {
 
 impl WriteLoad {
     pub fn record_write(&mut self, context: &mut Context, key: &[u8], byte_count: usize) {
-        self.written_at = Some(context.now);
+        (self.written_at, context.budgets.written_at) = (Some(context.now), Some(context.now));
         let window = &mut self.window;
         if window.update_count == 0 {
             window.started_at = context.now;
@@ -76,7 +76,11 @@ impl LocalShard {
     }
 
     pub fn has_recent_writes(&self, context: &Context) -> bool {
-        self.write_load.written_at.is_some_and(|time| !context.has_elapsed(time, IDLE_TIMEOUT))
+        self.has_write_within(context, IDLE_TIMEOUT)
+    }
+
+    pub fn has_write_within(&self, context: &Context, duration: u64) -> bool {
+        self.write_load.written_at.is_some_and(|time| !context.has_elapsed(time, duration))
     }
 
     pub(super) fn tick_write_load(&mut self, context: &mut Context) {

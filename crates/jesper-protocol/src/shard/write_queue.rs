@@ -140,7 +140,7 @@ impl LocalShard {
             result => result.err().map(Box::new),
         };
         context.budgets.pending_write_bytes += byte_count;
-        context.commit_clock.record_write();
+        context.commit_clock.record_write(context.now);
         self.write_load.record_write(context, mutation.key.as_bytes(), byte_count);
         // Sharing a ticket keeps the writes of one key in order.
         let ticket = context.ledger.is_cache_cold().then(|| {

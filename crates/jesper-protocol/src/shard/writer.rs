@@ -142,25 +142,9 @@ impl LocalShard {
         if let Some(notice) =
             self.role.as_writer_mut().and_then(|writer| writer.pipeline.take_unsent_certificate())
         {
-            let deferred = context.select_deferred_replica(self.descriptor());
-            self.send_to_replicas(context, &ShardMessage::Certificate(notice), deferred, 0);
-        }
-    }
-
-    /// `byte_count` is the size of the commit in `message`.
-    fn send_to_replicas(
-        &self,
-        context: &mut Context,
-        message: &ShardMessage,
-        deferred: Option<NodeId>,
-        byte_count: usize,
-    ) {
-        for replica in &self.descriptor().replicas {
-            let message = PeerMessage::Shard(self.shard.id, message.clone());
-            match deferred == Some(replica.node) {
-                true => context.defer_message(replica.node, message, byte_count),
-                false => context.send_message(replica.node, message),
-            }
+            let deferred = context.select_deferred_replicas(self.descriptor());
+            let message = PeerMessage::Shard(self.shard.id, ShardMessage::Certificate(notice));
+            context.send_to_replicas(self.descriptor(), &message, deferred);
         }
     }
 
@@ -226,7 +210,8 @@ impl LocalShard {
             _ => get_required_receipt_count(),
         };
         let learners = self.list_learners();
-        let deferred = context.select_deferred_replica(self.descriptor()).filter(|_| is_in_tick);
+        let deferred =
+            context.select_deferred_replicas(self.descriptor()).map(|is_deferred| is_deferred && is_in_tick);
         let writer = self.role.as_writer_mut().expect("a staged commit is published before any other input");
         let certificate = writer.pipeline.take_unsent_certificate();
         let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
@@ -247,12 +232,16 @@ impl LocalShard {
         context.budgets.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
         context.budgets.unsynced_commits.record_commit(context.ledger.appended_position(), byte_count);
         context.counters.signed_commits += 1;
-        for replica in &self.descriptor().replicas {
-            if byte_count < MAX_TIMED_COMMIT_BYTES && deferred != Some(replica.node) {
+        for (replica, is_deferred) in self.descriptor().replicas.iter().zip(deferred) {
+            if byte_count < MAX_TIMED_COMMIT_BYTES && !is_deferred {
                 context.peers.latencies.record_commit(replica.node, self.shard.id, sequence, context.now);
             }
         }
-        self.send_to_replicas(context, &message, deferred, byte_count);
+        context.send_to_replicas(
+            self.descriptor(),
+            &PeerMessage::Shard(self.shard.id, message.clone()),
+            deferred,
+        );
         for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
             self.send_message(context, learner, message.clone());
         }
@@ -419,6 +408,7 @@ impl LocalShard {
 
     fn complete_commits(&mut self, context: &mut Context, certified: Arc<CertifiedHead>) {
         let Some(writer) = self.role.as_writer_mut() else { return };
+        context.outbox.deferred.record_certificate(self.shard.id, certified.head.counter.sequence);
         let (now, clock) = (context.now, &mut context.commit_clock);
         let completed = writer.pipeline.complete_commits(CertificateNotice::from(&*certified), now);
         for pending in completed.iter().filter(|pending| pending.is_in_tick) {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{KeyRange, Lab, NodeId, QUORUM_SIZE, Shard};
+use jesper_types::{KeyRange, Lab, NodeId, QUORUM_SIZE, Shard, Term};
 use rand::{Rng, seq::IteratorRandom};
 
 use super::{CheckResult, Property};
@@ -24,8 +24,8 @@ const FIFTH_MEMBER_DURATION: u64 = 2 * SECOND;
 /// What a member of a shard reports about its log.
 struct MemberState {
     is_unverified: bool,
-    /// The nodes to which it has promised a term after that of its last commit.
-    candidates: Vec<NodeId>,
+    /// The terms after that of its last commit that it has promised, with their candidates.
+    promises: Vec<(NodeId, Term)>,
 }
 
 impl Simulation {
@@ -84,25 +84,43 @@ impl Simulation {
             self.connect_only(&connected);
             self.require_progress()?;
         }
-        if self.rng.random() || self.has_unfinished_failover(&connected)? {
+        if self.rng.random() || !self.list_unstarted_terms(&connected)?.is_empty() {
             return Ok(());
         }
         self.statistics.increment("runs with three replicas");
-        self.connect_only(&list_nodes_outside(self, &isolated_labs));
-        self.require_progress()
+        let (delayed_terms, mut connected) =
+            (self.list_buffered_terms(), list_nodes_outside(self, &isolated_labs));
+        self.connect_only(&connected);
+        let Err(violation) = self.require_progress() else { return Ok(()) };
+        // A failover that began before the partition is also unfinished if its prepares arrive only afterwards.
+        connected.retain(|&index| self.nodes[index].lab != 0);
+        if violation.property != Property::Convergence
+            || self.list_unstarted_terms(&connected)?.is_disjoint(&delayed_terms)
+        {
+            return Err(violation);
+        }
+        self.statistics.increment("runs with a delayed failover");
+        Ok(())
     }
 
-    /// Returns whether a replica of lab 0 among `connected` has promised a term that has not started.
-    fn has_unfinished_failover(&mut self, connected: &[usize]) -> CheckResult<bool> {
+    /// Lists the terms of the prepares that blocked links will deliver when they heal.
+    fn list_buffered_terms(&self) -> BTreeSet<Term> {
+        let find_term = |payload: &Payload| match payload {
+            Payload::Peer(PeerMessage::Shard(_, ShardMessage::Prepare { term, .. })) => Some(*term),
+            _ => None,
+        };
+        self.network.buffered_packets.iter().filter_map(|(packet, _)| find_term(&packet.payload)).collect()
+    }
+
+    /// Lists the terms that members of lab 0's shards among `connected` have promised, and that have not started.
+    fn list_unstarted_terms(&mut self, connected: &[usize]) -> CheckResult<BTreeSet<Term>> {
         let directory = self.merge_directories()?;
+        let mut terms = BTreeSet::new();
         for shard in Vec::from_iter(directory.list_shards(&self.pool.labs[0].id, &KeyRange::full())) {
-            let states =
-                self.query_member_states(&shard, self.list_replicas(&shard, connected)[0], connected)?;
-            if states.values().any(|state| !state.candidates.is_empty()) {
-                return Ok(true);
-            }
+            let states = self.query_member_states(&shard, connected)?;
+            terms.extend(states.values().flat_map(|state| &state.promises).map(|(_, term)| *term));
         }
-        Ok(false)
+        Ok(terms)
     }
 
     fn list_replicas(&self, shard: &Shard, connected: &[usize]) -> Vec<usize> {
@@ -120,7 +138,7 @@ impl Simulation {
         let directory = self.merge_directories()?;
         for shard in Vec::from_iter(directory.list_shards(&self.pool.labs[0].id, &KeyRange::full())) {
             let replicas = self.list_replicas(&shard, connected);
-            let states = self.query_member_states(&shard, replicas[0], connected)?;
+            let states = self.query_member_states(&shard, connected)?;
             if replicas.iter().any(|&index| self.lacks_members(&shard, index, &replicas, &states)) {
                 return Ok(true);
             }
@@ -141,7 +159,7 @@ impl Simulation {
             Vec::from_iter(replicas.iter().filter(|other| **other != index).map(is_unverified));
         let stored = self.get_core(index).and_then(|core| core.ledger().get_shard(&shard.id));
         let last_writer = stored.and_then(|stored| stored.last_head()).map(|head| head.signer.node);
-        let candidates = states.values().flat_map(|state| state.candidates.iter().copied());
+        let candidates = states.values().flat_map(|state| &state.promises).map(|(candidate, _)| *candidate);
         let writers = BTreeSet::from_iter(candidates.chain(last_writer).map(|node| self.node_indexes[&node]));
         if writers.iter().all(|writer| states.contains_key(writer)) {
             unverified_flags.push(writers.iter().any(is_unverified));
@@ -150,11 +168,10 @@ impl Simulation {
         is_unverified(&index) && unverified_flags.len() < QUORUM_SIZE && verified_count + 1 < QUORUM_SIZE
     }
 
-    /// Asks each of `nodes` for its state of `shard`, in the name of the replica `requester`.
+    /// Asks each of `nodes` for its state of `shard`, in the name of another replica, because a node's answer to itself is no packet.
     fn query_member_states(
         &mut self,
         shard: &Shard,
-        requester: usize,
         nodes: &[usize],
     ) -> CheckResult<BTreeMap<usize, MemberState>> {
         const REQUEST_ID: u64 = 0;
@@ -166,19 +183,20 @@ impl Simulation {
             {
                 let last_term = state.last_counter.map(|counter| counter.term);
                 let promises = state.promised_terms.iter().filter(|(_, term)| Some(*term) > last_term);
-                let candidates = promises.map(|(candidate, _)| candidate.node).collect();
+                let promises = promises.map(|(candidate, term)| (candidate.node, *term)).collect();
                 captured
                     .borrow_mut()
-                    .insert(index, MemberState { is_unverified: state.is_unverified, candidates });
+                    .insert(index, MemberState { is_unverified: state.is_unverified, promises });
                 state.request_id == REQUEST_ID
             }
             _ => false,
         }));
+        let replicas = self.list_replicas(shard, nodes);
         for &index in nodes {
             let node = &self.nodes[index].id;
             if node.lab == shard.descriptor.owner || shard.descriptor.has_replica_node(node) {
                 let request = PeerMessage::Shard(shard_id, ShardMessage::RequestLogState(REQUEST_ID));
-                self.send_peer_message(requester, index, request);
+                self.send_peer_message(replicas[usize::from(replicas[0] == index)], index, request);
             }
         }
         self.run_for(SECOND)?;

@@ -38,6 +38,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     move_before_audit_fails,
     drain_before_audit_fails,
     replace_full_replica,
+    replace_auditor_during_audit after replace_replicas_early,
+    audit_after_missed_seal after replace_replicas_early,
 ];
 
 type AuditInbox = Rc<RefCell<Vec<(usize, ShardId, AuditMessage)>>>;
@@ -203,6 +205,54 @@ pub fn audit_honest_replicas_under_faults(
     }
     ensure!(answer_count.get() >= 50, Robustness, "only {} spot checks were answered", answer_count.get());
     Ok(())
+}
+
+fn replace_replicas_early(config: &mut Config) {
+    (config.limits.audit_interval_ms, config.limits.repair_grace_ms) = (500, 5000);
+}
+
+/// The majority replaces an auditor whose challenge is pending. It learns that from the audited replica, which is the
+/// only node that it reaches, and keeps its copy.
+pub fn replace_auditor_during_audit(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let [auditor, peer, ..] = replicas;
+    let inbox = capture_audit_messages(simulation, peer);
+    simulation.wait_until(SECOND, 60 * SECOND, |_| {
+        let has_challenge = inbox
+            .take()
+            .iter()
+            .any(|(from, _, message)| *from == auditor && matches!(message, AuditMessage::Challenge { .. }));
+        Ok((!has_challenge).then_some("no audit has started"))
+    })?;
+    replace_partitioned_auditor(simulation, auditor, peer)?;
+    simulation.network.diversion = None;
+    simulation.run_for(100 * SECOND)?;
+    require_no_failed_audit(simulation)
+}
+
+/// The majority replaces an auditor that gets no gossip about the seal, as if it were no directory node.
+pub fn audit_after_missed_seal(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let [auditor, peer, ..] = replicas;
+    simulation.drop_messages_to(&[auditor], |message| matches!(message, PeerMessage::Gossip(_)));
+    replace_partitioned_auditor(simulation, auditor, peer)?;
+    simulation.run_for(100 * SECOND)?;
+    require_no_failed_audit(simulation)
+}
+
+/// Blocks all links of `auditor` except those with `peer`, and waits until it is no replica of lab 0's first shard.
+fn replace_partitioned_auditor(simulation: &mut Simulation, auditor: usize, peer: usize) -> CheckResult {
+    let mut others = simulation.list_endpoints();
+    others.retain(|endpoint| ![auditor, peer].map(Endpoint::Node).contains(endpoint));
+    simulation.block_links(&[Endpoint::Node(auditor)], &others);
+    simulation.block_links(&others, &[Endpoint::Node(auditor)]);
+    simulation.wait_until(SECOND, 40 * SECOND, |simulation| {
+        let shard = simulation.merge_directories()?.find_shard(&simulation.pool.labs[0].id, &[]);
+        let is_replica =
+            shard.expect("lab 0 has a shard").descriptor.has_replica_node(&simulation.nodes[auditor].id);
+        Ok(is_replica.then_some("the auditor is still a replica"))
+    })
 }
 
 /// It sends other labs' nodes nothing but one `Leaving` per half grace period, so it is always down but never for long.

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use jesper_client::DEFAULT_TIMEOUT;
+use jesper_client::{DEFAULT_TIMEOUT, Visibility};
 use jesper_net::measure_payload;
 use jesper_protocol::{DistributionMessage, PeerMessage, ShardMessage, message::AuditMessage};
 use jesper_types::wire::Request;
@@ -14,6 +14,7 @@ use crate::{
     config::{Config, use_production_store},
     faults::Fault,
     network::{Endpoint, Packet, Payload},
+    objects::{NAMESPACE, create_object_key, get_time},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -32,6 +33,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     upload_through_split after create_wide_area,
     upload_through_split_and_moves after create_wide_area,
     audit_over_one_megabit after create_wide_area,
+    small_puts_during_namespace_checks after create_wide_area,
 ];
 
 const ROUND_TRIP: u64 = 80 * MILLISECOND;
@@ -195,6 +197,23 @@ fn audit_over_one_megabit(simulation: &mut Simulation, roles: Roles) -> CheckRes
         Robustness,
         "passed_count is {passed_count}, and answer_count is {answer_count}"
     );
+    Ok(())
+}
+
+/// A client checks every 5 s that a namespace still exists. No put waits for that read.
+fn small_puts_during_namespace_checks(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    limit_uplinks(simulation, BYTES_PER_SECOND)?;
+    let latencies = simulation.retry_task(async |client| {
+        client.create_namespace(NAMESPACE, Visibility::Shared).await?;
+        let mut latencies = Vec::new();
+        for index in 0..100 {
+            let started_at = get_time(&client);
+            client.put(&create_object_key(index), "value").await?;
+            latencies.push(get_time(&client) - started_at);
+        }
+        Ok(latencies)
+    })?;
+    ensure!(latencies.iter().all(|&latency| latency < 3 * ROUND_TRIP), Robustness, "got {latencies:?}");
     Ok(())
 }
 

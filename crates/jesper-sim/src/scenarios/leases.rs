@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 use jesper_protocol::{PeerMessage, message::LeaseMessage};
 use jesper_store::MemoryDisk;
 use jesper_types::{
-    Amendment, Decision, KeyRange, MembershipUpdate, NodeState, SponsorCertificate,
+    Amendment, Decision, KeyRange, MembershipUpdate, NodeState, SponsorCertificate, Succession,
     wire::{Request, Response},
 };
 
@@ -25,6 +25,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     shorten_grace_before_retirement after use_long_grace,
     resume_paused_retired_replicas after use_twelve_labs,
     await_leases_once_for_uncertified_split after use_long_grace,
+    await_leases_once_for_two_candidates after use_long_grace,
+    await_leases_once_for_uncertified_move after use_long_grace,
     cut_off_shard_from_most_labs after use_twelve_labs,
     renew_leases_through_own_lab after use_large_labs,
 ];
@@ -119,10 +121,50 @@ pub fn await_leases_once_for_uncertified_split(
     simulation.retire_nodes(&replicas[2..])?;
     simulation.heal_network();
     (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
-    simulation.wait_until(SECOND, simulation.membership.get_lease_wait_us() + 30 * SECOND, |simulation| {
-        let successions = simulation.list_successions(&simulation.merge_directories()?);
-        let forced_count = successions.iter().filter(|succession| succession.is_forced()).count();
-        Ok((forced_count < 3).then(|| format!("{forced_count} of the three shards have a forced seal")))
+    require_forced_seals(simulation, 3, simulation.membership.get_lease_wait_us())
+}
+
+/// The candidate restarts shortly before its wait ends.
+pub fn await_leases_once_for_two_candidates(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.retire_nodes(&replicas[2..])?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.run_for(simulation.membership.get_lease_wait_us() - SECOND)?;
+    let forced_count = count_forced_seals(simulation)?;
+    ensure!(forced_count == 0, Linearizability, "{forced_count} forced seals preceded the leases' end");
+    simulation.restart_immediately(writers[0])?;
+    require_forced_seals(simulation, 1, 0)
+}
+
+/// The first forced seal only certifies a move, whose successor has another set of replicas and needs its own.
+pub fn await_leases_once_for_uncertified_move(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    simulation.drop_messages_to(&replicas[2..], carries_commits);
+    simulation.replace_node(replicas[1], NodeState::Draining)?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.run_for(8 * SECOND)?;
+    simulation.retire_nodes(&replicas[2..])?;
+    simulation.heal_network();
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    require_forced_seals(simulation, 2, simulation.membership.get_lease_wait_us())
+}
+
+/// Counts only those of lab 0. Other labs' shards lose replicas too.
+fn count_forced_seals(simulation: &Simulation) -> CheckResult<usize> {
+    let successions = simulation.list_successions(&simulation.merge_directories()?);
+    let is_own = |succession: &Succession| succession.seal.successors[0].owner == simulation.pool.labs[0].id;
+    Ok(successions.iter().filter(|succession| succession.is_forced() && is_own(succession)).count())
+}
+
+/// Allows 30 s beyond `lease_wait`, which is less than a second wait, and finishes the run.
+fn require_forced_seals(simulation: &mut Simulation, expected_count: usize, lease_wait: u64) -> CheckResult {
+    simulation.wait_until(SECOND, lease_wait + 30 * SECOND, |simulation| {
+        let count = count_forced_seals(simulation)?;
+        Ok((count < expected_count).then(|| format!("{count} of {expected_count} shards have a forced seal")))
     })?;
     simulation.finish_run()
 }

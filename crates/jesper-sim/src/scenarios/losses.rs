@@ -73,7 +73,7 @@ pub fn promise_later_term_during_forced_seal(
 pub fn withhold_witness(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     simulation.network.diversion = Some(Box::new(move |packet| {
         packet.source == Endpoint::Node(replicas[0])
-            && matches!(packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Witness(_))))
+            && matches!(packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Witness(..))))
     }));
     simulation.retire_nodes(&replicas[2..])?;
     simulation.require_put()?;

@@ -1,14 +1,14 @@
 //! Scenarios on machines with a CPU budget or a limited bandwidth.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use jesper_types::{
-    Counter, Query,
+    Counter, Descriptor, Query, Shard,
     status::ShardRole,
     wire::{Content, ReadRequest, Refusal, Request, Response},
 };
 
-use super::{Roles, balancing::split_at_every_key};
+use super::{Roles, balancing::split_at_every_key, groups::list_groups};
 use crate::{
     checkers::{CheckResult, ensure},
     client::Action,
@@ -26,6 +26,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     flood_replicas_with_reads after create_one_core_machines,
     pace_nodes_on_shared_cores after create_shared_machines,
     transfer_large_value_on_slow_link after use_production_store,
+    divide_group_on_busy_replicas after create_distant_sites,
     fill_queue_to_slow_replica after use_production_store,
 ];
 
@@ -37,6 +38,11 @@ const SLOW_BYTES_PER_SECOND: u64 = 250_000;
 pub(super) fn create_one_core_machines(config: &mut Config) {
     use_production_store(config);
     (config.core_count, config.network_latency, config.key_count) = (Some(1), 40 * MILLISECOND, 16);
+}
+
+fn create_distant_sites(config: &mut Config) {
+    create_one_core_machines(config);
+    (config.node_counts, config.site_count, config.has_declared_sites) = (vec![3; 12], Some(4), true);
 }
 
 fn create_shared_machines(config: &mut Config) {
@@ -56,12 +62,20 @@ fn slow_down_writer_machine(simulation: &mut Simulation, Roles { writers, .. }: 
     };
     let counts = writers.map(|index| (count_written_shards(simulation, index), index));
     let (_, writer) = counts.into_iter().max().expect("the owner has three nodes");
-    simulation.slow_down_machine(writer, 60);
+    simulation.slow_down_machine(writer, 75);
     let deadline = simulation.scheduler.now + 10 * SECOND;
+    let get_busy_time = |simulation: &Simulation| {
+        let machine = &simulation.machines[simulation.nodes[writer].machine];
+        machine.get_busy_time(simulation.scheduler.now).expect("the machine has a CPU budget")
+    };
+    let mut max_cpu_percent = 0;
     while count_written_shards(simulation, writer) > 0 {
         ensure!(simulation.scheduler.now < deadline, Robustness, "the slow node is still a writer");
+        let initial_time = get_busy_time(simulation);
         load.run_for(simulation, SECOND)?;
+        max_cpu_percent = max_cpu_percent.max(100 * (get_busy_time(simulation) - initial_time) / SECOND);
     }
+    ensure!(max_cpu_percent >= 95, Robustness, "the machine was only {max_cpu_percent}% busy");
     let report = load.take_report(simulation)?;
     require_latency(&report, 100, 2 * SECOND)?;
     simulation.finish_run()
@@ -202,6 +216,42 @@ fn fill_queue_to_slow_replica(
     }
     let writer = simulation.nodes[writers[0]].process.as_ref().expect("the writer runs");
     ensure!(writer.counters().dropped_messages > 0, Robustness, "the writer's queue did not overflow");
+    simulation.finish_run()
+}
+
+/// A group with 60 MB divides while other work takes 65% of every machine, and each byte costs as much as on rented
+/// machines. The copies saturate no replica, and complete.
+fn divide_group_on_busy_replicas(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    let shards = list_groups(simulation)?.into_values().max_by_key(Vec::len).expect("lab 0 has a group");
+    let mut keys = Vec::from_iter((0..simulation.config.key_count).map(create_key));
+    keys.retain(|key| shards.iter().any(|shard| shard.descriptor.range.contains(key.as_bytes())));
+    for key in keys.iter().cycle().take(600) {
+        let put = Action::Write(simulation.create_sized_put(key.clone(), 100_000));
+        simulation.run_call(0, simulation.pool.labs[0].id, put)?;
+    }
+    for machine in &mut simulation.machines {
+        (machine.packet_us, machine.byte_ns) = (72, 20);
+        machine.set_background_percent(simulation.scheduler.now, 65);
+    }
+    let mut load = start_load(simulation, 60)?;
+    let writer = simulation.node_indexes[&simulation.membership.list_writers(&shards[0].descriptor)[0]];
+    simulation.submit_request(writer, Request::DivideGroup { shard: shards[0].id });
+    load.run_for(simulation, 15 * SECOND)?;
+    let report = load.take_report(simulation)?;
+    require_latency(&report, 90, MAX_USUAL_LATENCY)?;
+    require_latency(&report, 100, 700 * MILLISECOND)?;
+    simulation.wait_until(SECOND, 30 * SECOND, |simulation| {
+        let groups = list_groups(simulation)?;
+        let is_placed = |shard: &Arc<Shard>| {
+            let Descriptor { owner, slot, .. } = &shard.descriptor;
+            let labs = simulation.membership.list_replica_candidates(owner, *slot, &|_| false);
+            labs.iter().all(|nodes| nodes.iter().any(|node| shard.descriptor.has_replica_node(node)))
+        };
+        let has_divided = groups[&shards[0].descriptor.slot.id].len() < shards.len();
+        Ok((!has_divided || !groups.values().flatten().all(is_placed))
+            .then_some("the division is incomplete"))
+    })?;
     simulation.finish_run()
 }
 

@@ -197,6 +197,7 @@ impl Outage {
         };
         let reads = list_latencies(settled, &needs_barrier);
         require_latency("the reads with a barrier", &reads, 95, 3 * ROUND_TRIP + MAX_LOCAL_DELAY)?;
+        require_latency("the reads with a barrier", &reads, 99, 4 * ROUND_TRIP + MAX_LOCAL_DELAY)?;
         // A single read can also need two round trips to connect, and one to find a replica down.
         require_latency("the reads with a barrier", &reads, 100, 6 * ROUND_TRIP + MAX_LOCAL_DELAY)?;
         for lab in &simulation.pool.labs[1..OWNER_COUNT] {

@@ -7,6 +7,7 @@ use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     liar::carries_commits,
+    network::Payload,
     scheduler::SECOND,
     simulation::Simulation,
     workload::create_key,
@@ -115,6 +116,7 @@ fn write_in_one_round_trip_after_split(
     simulation.finish_run()
 }
 
+/// Drops the proposals to seal either half for 2 s, because the balancer could otherwise give it other members than the [`Roles`].
 pub(super) fn split_first_shard(simulation: &mut Simulation, writer: usize) -> CheckResult {
     let shard = simulation
         .history
@@ -124,5 +126,11 @@ pub(super) fn split_first_shard(simulation: &mut Simulation, writer: usize) -> C
         .shard
         .id;
     simulation.submit_request(writer, Request::Split { shard, key: Some(create_key(2).as_bytes().to_vec()) });
-    simulation.run_for(2 * SECOND)
+    let earlier = simulation.network.diversion.replace(Box::new(move |packet| {
+        matches!(packet.payload, Payload::Peer(PeerMessage::Shard(id, ShardMessage::Propose(_))) if id != shard)
+    }));
+    assert!(earlier.is_none(), "split_first_shard needs network.diversion");
+    simulation.run_for(2 * SECOND)?;
+    simulation.network.diversion = None;
+    Ok(())
 }

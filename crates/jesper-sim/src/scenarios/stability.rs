@@ -1,7 +1,7 @@
 //! Scenarios in which a handover, a probe or a wait would cost more than it gains.
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{NodeState, REPLICA_COUNT};
+use jesper_types::{Descriptor, NodeState, REPLICA_COUNT};
 
 use super::{Roles, balancing::split_at_every_key, campaigns::get_certified_term, stalled_nodes::is_writer};
 use crate::{
@@ -18,6 +18,9 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     keep_writer_with_late_pongs,
     keep_late_writer_in_saturated_lab,
     keep_writers_while_no_machine_has_room,
+    keep_writer_during_mild_slowdown,
+    keep_successor_while_group_has_writes,
+    keep_small_replicas_during_writes,
     keep_successor_after_partition,
     limit_probes_of_replaced_replica,
     limit_probes_of_former_learner,
@@ -63,6 +66,68 @@ fn keep_writers_while_no_machine_has_room(
         simulation.run_for(SECOND)?;
     }
     ensure!(count.get() == 0, Robustness, "{} prepares", count.get());
+    simulation.finish_run()
+}
+
+/// A writer stays on a machine at 85 to 86% CPU for 11 s, although the others are idle. It leaves once that has lasted for a minute.
+fn keep_writer_during_mild_slowdown(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation.set_cpu_percent(writers[0], 80);
+    run_puts(simulation, 30 * SECOND)?;
+    simulation.set_cpu_percent(writers[0], 86);
+    run_puts(simulation, 6 * SECOND)?;
+    simulation.set_cpu_percent(writers[0], 85);
+    run_puts(simulation, 5 * SECOND)?;
+    ensure!(is_writer(simulation, writers[0]), Robustness, "the writer left during a mild slowdown");
+    run_puts(simulation, 50 * SECOND)?;
+    ensure!(!is_writer(simulation, writers[0]), Robustness, "the writer stays on a slow machine");
+    simulation.finish_run()
+}
+
+/// A group with writes does not return to its restarted first node. Without them, it returns within seconds.
+fn keep_successor_while_group_has_writes(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation.crash_node(writers[0], false);
+    simulation.require_put()?;
+    simulation.start_node(writers[0])?;
+    run_puts(simulation, 80 * SECOND)?;
+    ensure!(!is_writer(simulation, writers[0]), Robustness, "a group with writes has returned");
+    simulation.wait_until(SECOND, 10 * SECOND, |simulation| {
+        Ok((!is_writer(simulation, writers[0])).then_some("the group has not returned"))
+    })?;
+    simulation.finish_run()
+}
+
+/// A writer grants the request to move a small replica only once its writes have stopped.
+fn keep_small_replicas_during_writes(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    let replica = simulation.nodes[replicas[0]].id;
+    for (idle_duration, is_move_expected) in [(SECOND, false), (6 * SECOND, true)] {
+        let shard = simulation.require_put()?.get_saved_write().expect("it was saved").shard.clone();
+        let Descriptor { owner, slot, .. } = &shard.descriptor;
+        let candidates = simulation.membership.list_replica_candidates(owner, *slot, &|_| false).concat();
+        let target = candidates.into_iter().find(|node| node.lab == replica.lab && *node != replica);
+        simulation.run_for(idle_duration)?;
+        let request =
+            PeerMessage::Shard(shard.id, ShardMessage::RequestMove(target.expect("the lab has grown")));
+        simulation.send_peer_message(replicas[0], writers[0], request);
+        simulation.run_for(SECOND)?;
+        run_puts(simulation, 5 * SECOND)?;
+        let is_sealed = simulation.merge_directories()?.is_sealed(&shard.id);
+        ensure!(
+            is_sealed == is_move_expected,
+            Robustness,
+            "is_sealed is {is_sealed} after {idle_duration} µs without writes"
+        );
+    }
     simulation.finish_run()
 }
 
@@ -183,4 +248,14 @@ fn require_few_probes(simulation: &mut Simulation, index: usize, max_count: usiz
 fn run_load_phase(simulation: &mut Simulation) -> CheckResult {
     simulation.config.mean_fault_interval = u64::MAX / 4;
     simulation.run_fault_phase()
+}
+
+/// Saves up to five puts per second for `duration`.
+fn run_puts(simulation: &mut Simulation, duration: u64) -> CheckResult {
+    let end = simulation.scheduler.now + duration;
+    while simulation.scheduler.now < end {
+        simulation.require_put()?;
+        simulation.run_for(200 * MILLISECOND)?;
+    }
+    Ok(())
 }

@@ -1,11 +1,14 @@
 //! When a writer commits, in three sites that are 80 ms apart. The clients are in the writer's site.
 
+use jesper_protocol::{PeerMessage, ShardMessage};
+
 use super::{Roles, sites::create_three_sites};
 use crate::{
     checkers::{CheckResult, ensure},
     client::Action,
     config::{Config, use_production_store},
     load::{Load, LoadReport},
+    network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -17,11 +20,15 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     pipeline_burst_on_idle_machine after create_distant_sites,
     share_syncs_in_writers_site after create_more_distant_sites,
     keep_short_ticks_at_half_load after create_distant_sites,
+    defer_commits_to_spare_replicas after create_distant_sites,
+    send_first_commits_to_all_replicas after create_distant_sites,
+    hedge_commits_beside_invalid_receipts after create_distant_sites,
     defer_commits_to_busy_replica after create_distant_sites_without_repairs,
 ];
 
 const ROUND_TRIP: u64 = 80 * MILLISECOND;
 const MEASURED_DURATION: u64 = 4 * SECOND;
+const TICK_INTERVAL: u64 = 32 * MILLISECOND;
 const MEMBER_COUNT: u64 = 6;
 /// Enough for the longest ticks. All of the owner's machines get it, so no writer moves.
 const BUSY_CPU_PERCENT: u8 = 100;
@@ -112,20 +119,18 @@ fn share_syncs_in_writers_site(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    const TICK_INTERVAL: u64 = 32 * MILLISECOND;
     let idle_latency = measure_idle_latency(simulation)?;
     let mut load = Load::new(simulation, 200);
     load.run_for(simulation, 3 * SECOND)?;
     load.take_report(simulation)?;
     let members = [&writers[..1], &replicas].concat();
-    let initial_counts = Vec::from_iter(members.iter().map(|&index| simulation.nodes[index].usage.fsyncs));
-    load.run_for(simulation, 4 * SECOND)?;
-    let counts = members.iter().zip(initial_counts);
-    let counts =
-        Vec::from_iter(counts.map(|(&index, initial)| simulation.nodes[index].usage.fsyncs - initial));
+    let counts = count_fsyncs(simulation, &members, |simulation| load.run_for(simulation, 4 * SECOND))?;
     let max_count = counts.iter().max().expect("a shard has members") * 2 / 3;
+    let get_site = |index: usize| simulation.get_site_index(Endpoint::Node(index));
+    let near_members =
+        members.iter().zip(&counts).filter(|(index, _)| get_site(**index) == get_site(writers[0]));
     ensure!(
-        counts[0] <= max_count && counts.iter().filter(|&&count| count <= max_count).count() == 2,
+        near_members.filter(|(_, count)| **count <= max_count).count() == 2,
         Robustness,
         "the writer and the replicas synced {counts:?} times"
     );
@@ -148,28 +153,103 @@ fn keep_short_ticks_at_half_load(simulation: &mut Simulation, Roles { writers, .
     simulation.finish_run()
 }
 
+/// Two replicas sync rarely. A stall of another one then delays a put by one round trip and a margin, not until their batches.
+fn defer_commits_to_spare_replicas(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let max_latency = measure_idle_latency(simulation)? + ROUND_TRIP / 2;
+    let mut load = Load::new(simulation, 100);
+    let run_load =
+        |simulation: &mut Simulation| measure_steady_load(simulation, &mut load, max_latency).map(drop);
+    let counts = count_fsyncs(simulation, &replicas, run_load)?;
+    let (max_count, required) = counts.iter().copied().zip(replicas).max().expect("a shard has replicas");
+    let rare_count = counts.iter().filter(|&&count| 3 * count < max_count).count();
+    ensure!(rare_count == 2, Robustness, "the replicas synced {counts:?} times");
+    for _ in 0..3 {
+        simulation.stall_machine(required, 400 * MILLISECOND);
+        load.run_for(simulation, 2100 * MILLISECOND)?;
+    }
+    let (report, max_latency) = (load.take_report(simulation)?, max_latency + ROUND_TRIP * 3 / 2);
+    ensure!(
+        report.puts.get_percentile(100) <= max_latency,
+        Robustness,
+        "a put exceeded {max_latency} µs: {report}"
+    );
+    simulation.finish_run()
+}
+
+/// A few latencies can stem from cold disks instead of distance, so all five replicas get a writer's first commits at once.
+fn send_first_commits_to_all_replicas(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    const PUT_COUNT: usize = 8;
+    simulation.network.has_exact_timing = true;
+    let count = simulation.count_shard_messages(|_, message| matches!(message, ShardMessage::Append { .. }));
+    (0..PUT_COUNT).try_for_each(|_| simulation.require_put().map(drop))?;
+    ensure!(count.get() == 5 * PUT_COUNT, Robustness, "{} appends for {PUT_COUNT} puts", count.get());
+    simulation.finish_run()
+}
+
+/// A replica that is not deferred answers every commit in time, with an invalid receipt. Each put then takes one further
+/// round trip and a margin, however long that lasts.
+fn hedge_commits_beside_invalid_receipts(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let max_latency = measure_idle_latency(simulation)? + ROUND_TRIP / 2;
+    let mut load = Load::new(simulation, 100);
+    let run_load =
+        |simulation: &mut Simulation| measure_steady_load(simulation, &mut load, max_latency).map(drop);
+    let counts = count_fsyncs(simulation, &replicas, run_load)?;
+    let (_, liar) = counts.into_iter().zip(replicas).max().expect("a shard has replicas");
+    simulation.network.rewrite = Some(Box::new(move |packet| {
+        if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::Receipt { receipt, .. })) =
+            &mut packet.payload
+            && packet.source == Endpoint::Node(liar)
+        {
+            receipt.signature.bytes[0] ^= 1;
+        }
+    }));
+    for index in 0..20 {
+        let latency = simulation.measure_put()?;
+        ensure!(latency <= max_latency + 2 * ROUND_TRIP, Robustness, "put {index} took {latency} µs");
+    }
+    simulation.network.rewrite = None;
+    simulation.finish_run()
+}
+
 /// A busy replica syncs less than half as often as it did, and delays no put. While another replica is down it is not
 /// deferred, so puts stay fast without any two others.
 fn defer_commits_to_busy_replica(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     let max_latency = measure_idle_latency(simulation)? + ROUND_TRIP / 2;
     let mut load = Load::new(simulation, 100);
     load.value_bytes = 100;
-    let mut count_fsyncs = |simulation: &mut Simulation| -> CheckResult<u64> {
-        let initial_count = simulation.nodes[replicas[0]].usage.fsyncs;
-        measure_steady_load(simulation, &mut load, max_latency)?;
-        Ok(simulation.nodes[replicas[0]].usage.fsyncs - initial_count)
-    };
-    let usual_count = count_fsyncs(simulation)?;
-    simulation.set_cpu_percent(replicas[0], 80);
-    let busy_count = count_fsyncs(simulation)?;
+    let mut run_load =
+        |simulation: &mut Simulation| measure_steady_load(simulation, &mut load, max_latency).map(drop);
+    let counts = count_fsyncs(simulation, &replicas, &mut run_load)?;
+    let (usual_count, busy) = counts.into_iter().zip(replicas).max().expect("a shard has replicas");
+    simulation.set_cpu_percent(busy, 80);
+    let busy_count = count_fsyncs(simulation, &[busy], &mut run_load)?[0];
     ensure!(
         2 * busy_count < usual_count,
         Robustness,
         "{busy_count} fsyncs when busy, and {usual_count} before"
     );
-    replicas[1..3].iter().for_each(|&index| simulation.crash_node(index, false));
-    count_fsyncs(simulation)?;
+    let others = replicas.into_iter().filter(|&index| index != busy);
+    others.take(2).for_each(|index| simulation.crash_node(index, false));
+    run_load(simulation)?;
     simulation.finish_run()
+}
+
+/// Returns how often each of `nodes` syncs during `run`.
+fn count_fsyncs(
+    simulation: &mut Simulation,
+    nodes: &[usize],
+    run: impl FnOnce(&mut Simulation) -> CheckResult,
+) -> CheckResult<Vec<u64>> {
+    let initial_counts = Vec::from_iter(nodes.iter().map(|&index| simulation.nodes[index].usage.fsyncs));
+    run(simulation)?;
+    let counts = nodes.iter().zip(initial_counts);
+    Ok(counts.map(|(&index, initial_count)| simulation.nodes[index].usage.fsyncs - initial_count).collect())
 }
 
 /// Runs `load` for 7 s, and requires that no put of the last 4 s exceeds `max_latency`.

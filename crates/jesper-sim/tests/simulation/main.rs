@@ -38,11 +38,7 @@ fn mass_loss_is_repaired_and_reported() {
 fn mass_loss_without_refusals_violates_linearizability() {
     let options =
         Options { has_mass_loss: true, disabled_rule: Some(Rule::RefuseAfterLoss), ..Options::default() };
-    // With or without the rule, a few seeds wait twice for leases (docs/reference/known-issues.md).
-    let violation = (0..MAX_SEARCH_SEEDS)
-        .filter_map(|seed| run_seed(seed, options).err())
-        .find(|violation| !violation.description.contains("the shard's repair starts in"))
-        .unwrap();
+    let violation = (0..MAX_SEARCH_SEEDS).find_map(|seed| run_seed(seed, options).err()).unwrap();
     assert!(violation.description.contains("before the owner accepted the loss"), "{violation}");
 }
 
@@ -98,7 +94,10 @@ fn collectors_keep_every_retained_value_under_random_faults() {
     }
     // Few seeds abort an upload, and every change of the protocol selects others.
     let has_abort = |statistics: &Statistics| statistics.get_count("aborted uploads") > 0;
-    let further_runs = (SEED_COUNT / 6 + 1..=SEED_COUNT).into_par_iter().map(run_scenario);
+    // Whole batches run, so the set of seeds does not depend on the threads' timing.
+    let further_seeds = Vec::from_iter(SEED_COUNT / 6 + 1..=5 * SEED_COUNT);
+    let run_batch = |seeds: &[u64]| seeds.par_iter().copied().map(run_scenario).collect::<Vec<_>>();
+    let mut further_runs = further_seeds.chunks(10).flat_map(run_batch);
     assert!(
         runs.iter().any(has_abort) || further_runs.any(|run| has_abort(&run)),
         "the runs had no aborted uploads"
@@ -201,6 +200,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::RequireUpdateReports => (Some("spread_rotation_by_reports"), Property::Convergence),
         Rule::AgeQuorum => (Some("report_false_ages"), Property::Retention),
         Rule::AdoptAges => (Some("replace_all_nodes_within_retention_period"), Property::Convergence),
+        Rule::RereadRetention => (Some("extend_period_during_pass"), Property::Retention),
         Rule::SpareAppends => (Some("append_during_removals"), Property::Retention),
         Rule::CancelManifest => (Some("deliver_manifest_after_collection"), Property::Retention),
         Rule::TrimOnlyRemovedVersions => (Some("trim_retained_versions"), Property::Retention),

@@ -41,20 +41,19 @@ impl Ledger {
         let value_locations: PerMutation<_> =
             leading.iter().map(|mutation| append_value(&mut self.log, mutation.value())).collect();
         let records_start = self.appended_position();
-        let mut locations = PerMutation::with_capacity(mutations.len());
+        let mut locations = PerMutation::<(&[u8], u64)>::with_capacity(mutations.len());
         let mut removal_locations = Vec::new();
         for (index, header) in batch.headers.iter().enumerate() {
             let previous = match predecessors[index] {
                 Predecessor::Stored(location) => location,
-                Predecessor::Staged(earlier) => Some(locations[earlier]),
+                Predecessor::Staged(earlier) => Some(locations[earlier].1),
             };
             let value_location = value_locations.get(index).copied();
             let value_location =
                 value_location.unwrap_or_else(|| append_value(&mut self.log, mutations[index].value()));
             let location = append_record(&mut self.log, header, previous, value_location);
-            self.forest.set_location(root, header.key.as_bytes(), location);
             shard.chain_index.add_link(header, location);
-            locations.push(location);
+            locations.push((mutations[index].key.as_bytes(), location));
             if matches!(
                 mutations[index].operation,
                 Operation::Purge | Operation::Expire { .. } | Operation::Trim(_)
@@ -62,6 +61,7 @@ impl Ledger {
                 removal_locations.push(location);
             }
         }
+        self.forest.set_locations(root, &locations);
         let records = records_start..self.appended_position();
         let values = values_start..if is_interleaved { records.end } else { records.start };
 
@@ -77,7 +77,7 @@ impl Ledger {
         let head = commit.head.clone();
         let memory_bytes = commit.count_bytes() - value_bytes + mutations.len() * TREE_PATH_BYTES;
         let byte_count = records.end - values.start + memory_bytes as u64;
-        let only_record = (locations.len() == 1).then(|| locations[0]);
+        let only_record = (locations.len() == 1).then(|| locations[0].1);
         self.record_commit(
             TailCommit { head, body, values, records, removal_locations, byte_count, root },
             only_record,

@@ -111,6 +111,24 @@ impl Forest {
         self.find_leaf(root, key).map(|id| self.nodes.set_location(id, location)).is_some()
     }
 
+    /// Calls [`Self::set_location`] for each of `locations` in order. For many keys it is faster than separate calls.
+    pub fn set_locations(&mut self, root: Root, locations: &[(&[u8], u64)]) {
+        if let [(key, location)] = *locations {
+            self.set_location(root, key, location);
+        } else if let Some(id) = root.0 {
+            let mut leaves = Vec::with_capacity(locations.len());
+            self.nodes.visit_nearest_leaves(
+                id,
+                locations,
+                |&(key, _)| key,
+                |&(key, location), nearest| {
+                    leaves.extend((self.nodes.get_key(nearest) == key).then_some((nearest, location)))
+                },
+            );
+            leaves.into_iter().for_each(|(leaf, location)| self.nodes.set_location(leaf, location));
+        }
+    }
+
     /// Returns the hash that commits to all leaves and to the summary. It depends on the contents alone.
     pub fn get_root_hash(&self, root: Root) -> Hash {
         hash_root(&root.0.map_or_else(Commitment::default, |id| self.compute_commitment(id)))

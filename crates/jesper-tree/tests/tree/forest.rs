@@ -232,3 +232,15 @@ fn proof_after_mass_deletion_is_small() {
     assert_eq!(read_pages(&forest, root, &query).concat().len(), 1);
     assert!(forest.prove(root, &query).as_bytes().len() < 1000);
 }
+
+#[test]
+fn set_locations_keeps_the_last_location_of_each_key_and_skips_absent_keys() {
+    let keys = Vec::from_iter((0..300).map(|index| format!("{index:03}")));
+    let (mut forest, root) = build_forest(&create_model(keys.iter().map(String::as_str)));
+    let mut locations = Vec::from_iter(keys.iter().chain(&keys).map(String::as_bytes).zip(0..));
+    locations.push((b"absent", 1000));
+    forest.set_locations(root, &locations);
+    forest.set_locations(root, &[(b"299", 7)]);
+    let actual = Vec::from_iter(forest.iter_from(root, b"", None).map(|(_, leaf)| leaf.location));
+    assert_eq!(actual, Vec::from_iter((300..599).chain([7])));
+}

@@ -61,20 +61,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             client.records().prepare_upload();
         }
         let progress = create_byte_progress(input.metadata.is_file().then_some(input.metadata.len()));
-        let append = input.try_save_as_append(
-            &client,
-            &key,
-            |_| options.clone(),
-            |byte_count| progress.inc(byte_count),
-        );
-        let saved = match Box::pin(append).await? {
-            Some((saved, _)) => saved,
-            None => {
-                let staged =
-                    input.stage_value(&client, &key, &options, |bytes| progress.inc(bytes.len() as u64));
-                staged.await?.commit(options).await?
-            }
-        };
+        let saved = input.save_value(&client, &key, options, |byte_count| progress.inc(byte_count)).await?;
         drop(progress);
         let printed = print_saved(context, &client, "saved", &saved);
         if let Some(path) = receipt {

@@ -115,10 +115,14 @@ fn fixtures_are_unchanged() {
         ("format-2", "2768a262b1fd2fbe089a526d5b255e8e4019ae7a1b37da94a8faf87603e22e01"),
         ("format-3", "efbcbe0ddc43202712767aefbd23ac8242d3a8252f9f3dccb9136760138f1de9"),
         ("format-4", "fe378a8c9e0f55b7e4bef994c7736a0f646bb64d06188239b864445e7ce01312"),
+        ("format-5", "43e0dea49503ef7c928c7e7dca35a9324decd104f7f93bd026f096a8326d2d80"),
     ] {
         let mut hasher = blake3::Hasher::new();
-        for name in ["main.tar.xz", "main.json", "forced-seal.tar.xz", "forced-seal.json"] {
-            hasher.update(&std::fs::read(format!("{FIXTURE_DIRECTORY}/{format}/{name}")).unwrap());
+        for pool in ["main", "forced-seal"].into_iter().chain((format == "format-5").then_some("additions")) {
+            for extension in ["tar.xz", "json"] {
+                let path = format!("{FIXTURE_DIRECTORY}/{format}/{pool}.{extension}");
+                hasher.update(&std::fs::read(path).unwrap());
+            }
         }
         assert_eq!(hasher.finalize().to_hex().as_str(), expected, "a released fixture must never change");
     }
@@ -145,6 +149,16 @@ fn format_4_pool_serves_all_of_its_contents_and_accepts_changes() {
 }
 
 #[test]
+fn format_5_pool_serves_all_of_its_contents_and_accepts_changes() {
+    check_main_pool_with_cursor(&FixturePool::start("format-5/main"));
+}
+
+#[test]
+fn format_5_pool_keeps_its_grants_amendment_appends_trims_and_job_files() {
+    FixturePool::start("format-5/additions").assert_manifest_across_restart();
+}
+
+#[test]
 fn format_2_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
     check_pool_with_losses(&FixturePool::start("format-2/forced-seal"));
 }
@@ -157,6 +171,11 @@ fn format_3_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
 #[test]
 fn format_4_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
     check_pool_with_losses(&FixturePool::start("format-4/forced-seal"));
+}
+
+#[test]
+fn format_5_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
+    check_pool_with_losses(&FixturePool::start("format-5/forced-seal"));
 }
 
 fn check_main_pool_with_cursor(fixture: &FixturePool) {

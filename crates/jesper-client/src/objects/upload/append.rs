@@ -5,14 +5,13 @@
 //! inherited chunks are referenced without a gap, and a removal must spare the new ones only while that upload is current.
 
 use std::collections::HashMap;
-use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_types::{
     Hash, HistoryRange, RecordHeader, RequestId, get_salt_generation, hash_object, list_possible_losses,
 };
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::objects::chunk_cipher::ChunkCiphers;
 use crate::objects::manifest::{ChunkKeys, ChunkReference, decode_references};
@@ -47,12 +46,12 @@ pub(in crate::objects) struct Inheritance {
 
 impl Object {
     /// Returns whether `reader` starts with this value, and [`Self::stage_append`] can then reuse its chunks. It reads up
-    /// to the first difference, blocks while it does, and downloads no data chunk.
-    pub async fn is_prefix_of(&self, mut reader: impl Read) -> ObjectResult<bool> {
+    /// to the first difference, and downloads no data chunk.
+    pub async fn is_prefix_of(&self, mut reader: impl AsyncRead + Unpin) -> ObjectResult<bool> {
         let Some(ciphers) = self.find_inheritable_ciphers() else { return Ok(false) };
         for reference in self.list_all_references().await?.iter().filter(|reference| !reference.is_index) {
             let mut chunk = Vec::with_capacity(reference.size as usize + ENCRYPTION_OVERHEAD);
-            reader.by_ref().take(reference.size).read_to_end(&mut chunk)?;
+            (&mut reader).take(reference.size).read_to_end(&mut chunk).await?;
             if !ciphers.matches_chunk(reference, Bytes::from(chunk)) {
                 return Ok(false);
             }

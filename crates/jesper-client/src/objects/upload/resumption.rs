@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use jesper_types::{Key, get_salt_generation, hash_object};
+use jesper_types::{ClientConfig, Key, get_salt_generation, hash_object};
 
 use super::{Layout, State, Upload};
 use crate::objects::part::ReusableChunks;
@@ -30,6 +30,14 @@ impl Client {
     /// Each running put keeps one file there open.
     pub fn with_resume_directory(self, directory: impl Into<PathBuf>) -> Self {
         Self { resume_directory: Some(directory.into().into()), ..self }
+    }
+
+    /// As [`Self::with_resume_directory`], below the state directory of `config` if it has one.
+    pub fn with_resumable_puts(self, config: &ClientConfig) -> Self {
+        match &config.state_directory {
+            Some(directory) => self.with_resume_directory(directory.join("uploads")),
+            None => self,
+        }
     }
 
     /// Returns the upload of a put, and the chunks that an interrupted put has saved in it.

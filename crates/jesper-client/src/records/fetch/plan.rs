@@ -17,6 +17,8 @@ use crate::records::{Environment, quorum::compute_required_counter, view::DISTAN
 
 /// The signer votes in place of a replica that has over this many failures more. It is the shard's busiest member.
 const SIGNER_RANK_OFFSET: u64 = 1;
+/// Among equally distant replicas, a writer sends its commits to the last two in batches, so their pages can be outdated.
+const FIRST_DEFERRED_INDEX: usize = 3;
 
 impl<E: Environment> Fetch<'_, E> {
     pub(super) fn is_page_acceptable(&self) -> bool {
@@ -178,7 +180,10 @@ impl<E: Environment> Fetch<'_, E> {
             let health = self.get_health(*index);
             let is_unmeasured = self.request.needs_quorum && health.round_trip.get_minimum().is_none();
             let queue_length = is_near_range.then(|| Arc::strong_count(&health.large_reads));
-            (lacks_commit(index), health.get_failure_count(), is_unmeasured, queue_length)
+            let may_lag = *index >= FIRST_DEFERRED_INDEX
+                && !self.request.is_chunk()
+                && health.round_trip.get_minimum() > Some(DISTANT_ROUND_TRIP_US);
+            (lacks_commit(index), health.get_failure_count(), is_unmeasured, may_lag, queue_length)
         };
         let Some(index) = self.order.into_iter().filter(is_available).min_by_key(rank_replica) else {
             return;

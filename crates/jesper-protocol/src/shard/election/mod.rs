@@ -13,7 +13,7 @@ use jesper_types::{
 
 use crate::{
     MILLISECOND, SECOND,
-    message::LogState,
+    message::{LogState, RetirementAges},
     timer::{has_elapsed, poll_interval},
 };
 
@@ -40,6 +40,8 @@ pub(super) struct Election {
     prepared_nodes: BTreeSet<NodeId>,
     /// The latest answer of each directory node that knows no seal of the shard.
     witnesses: BTreeMap<NodeId, Signed<Witness>>,
+    /// The ages that came with each of `witnesses`.
+    retirement_ages: BTreeMap<NodeId, RetirementAges>,
     started_at: Timestamp,
     /// When the latest promise arrived, or else `started_at`.
     promised_at: Timestamp,
@@ -118,7 +120,12 @@ impl Election {
             && self.confirmations.get(&promise.member).is_none_or(|counter| *counter > covered)
     }
 
-    pub fn add_witness(&mut self, witness: Signed<Witness>) {
+    pub fn get_retirement_ages(&self, witness: &Witness) -> RetirementAges {
+        self.retirement_ages[&witness.node]
+    }
+
+    pub fn add_witness(&mut self, witness: Signed<Witness>, ages: RetirementAges) {
+        self.retirement_ages.insert(witness.node, ages);
         self.witnesses.insert(witness.node, witness);
     }
 

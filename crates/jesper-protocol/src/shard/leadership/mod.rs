@@ -181,11 +181,8 @@ impl LocalShard {
             self.resume_requests.is_resuming() || (is_selected && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
             self.role.end_election();
-            if !context.is_stopping
-                && self.queue.has_waited(context, PREFETCH_DELAY)
-                && !self.is_following(context)
-            {
-                self.handle_learn(context);
+            if !context.is_stopping && self.queue.has_waited(context, PREFETCH_DELAY) {
+                self.prefetch_index(context);
             }
         } else if !self.role.is_candidate()
             && !self.suspects_own_machine(context)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use indicatif::ProgressBar;
 use jesper_client::{Address, Client, Metadata, ObjectInfo, PutOptions};
 use jesper_types::{Key, KeyRange};
@@ -45,7 +45,11 @@ pub async fn upload_directory(
     let state = &comparator.state;
     let mount_points = list_mount_points(&scan)?;
     let volumes = SourceVolumes::new(&scan, &mount_points);
-    let unconfirmed = find_unconfirmed_sources(&comparator, &scan, &mount_points, &volumes, &prefix).await?;
+    let mut objects = client.list(client.lab(), KeyRange::prefix(prefix.as_bytes()), u64::MAX);
+    let (unconfirmed, mut next_object) = tokio::try_join!(
+        find_unconfirmed_sources(&comparator, &scan, &mount_points, &volumes, &prefix),
+        objects.try_next().err_into(),
+    )?;
     let guard = DeletionGuard::new(&scan, state, &mount_points, unconfirmed, options.force);
     // An interrupted run must not leave keys of an unrecorded mount point.
     state.save_source(guard.get_source(false))?;
@@ -65,8 +69,6 @@ pub async fn upload_directory(
         volumes,
     });
     // Both sides are sorted by key, so one pass pairs them.
-    let mut objects = client.list(client.lab(), KeyRange::prefix(prefix.as_bytes()), u64::MAX);
-    let mut next_object = objects.try_next().await?;
     let mut extra_objects = Vec::new();
     for SourceFile { path, key_suffix, status } in scan.files {
         let name = [prefix.name(), &key_suffix].concat();

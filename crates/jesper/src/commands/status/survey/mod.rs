@@ -84,7 +84,7 @@ impl Survey {
         let other_nodes = list_replica_nodes(&shards)
             .filter(|node| !nodes.contains_key(node) && !membership.is_retired(node));
         nodes.extend(queries.query_nodes(other_nodes.collect()).await?);
-        // Both nodes that have listed an owner's shards can lack a seal.
+        // The node that has listed an owner's shards can lack a seal.
         let reports = nodes.values().flatten().flat_map(|status| &status.shards);
         let unlisted = reports.filter(|report| {
             !listed_ids.contains(&report.id)

@@ -1,0 +1,37 @@
+# Tests that release 0.5.0 replaced
+
+A test that demands an old rule must give way to one as strict for the new rule. To find them all, we compared the names of the test functions at `fc792cd` with today's:
+70 of about 1,600 are gone. That comparison does not see a changed body, so the second table lists those that the authors and reviewers, all models, reported.
+
+## Removed or renamed
+
+| Commit | The rule that changed | Tests | Checked now by |
+|---|---|---|---|
+| `70076de6` | [Every start is unverified](unverified-starts.md), and a node uses only [its own store](own-store.md) | The five of `store_mount.rs` and `store_origin.rs`, three of `recovery.rs` about the mark, three of `test_pre_upgrade_images_lose_write.py`, `an_empty_or_damaged_data_directory_gets_a_higher_incarnation`, `test_corrupt_last_sector_after_crash_costs_incarnation`, `test_damage_beyond_parity_quarantines_node` | `test_missing_mounts.py`, `an_empty_directory_is_refused_also_without_a_record`, the two `..._gives_no_wrong_answer` tests, and the remaining tests of `old_disks/` |
+| `76370eef`, `f087f675` | A term needs four replicas, and another lab's read a [barrier](read-barrier.md) | `three_replicas_have_a_quorum_only_with_the_last_writer`, two model tests, and the expected failures `test_three_replicas_finish_no_failover` and `test_resumed_fork_stalls_at_split`, whose refusals are now accepted costs | `test_three_replicas_open_no_first_term`, `test_other_lab_reads_with_three_replicas`, and the models `two_liars` and `full_replicas` |
+| `fe474326` | A quorum of labs reserves each version of a list, so ties are not merged | `two_labs_publish_a_forced_removal`, the two `the_merge_of_a_tie_...` tests, `a_revocation_that_a_quorum_holds_is_repeated_without_a_new_generation` | `a_list_that_arrives_late_replaces_no_confirmed_change`, `retirements_restore_the_quorum_after_most_labs_are_destroyed`, and the model `lab_lists` |
+| `2f341d8a` | Only `close` or a clean `with` saves a Python file | 14 tests of dropped and unclosed files | `test_a_dropped_file_is_not_saved`, `test_an_exit_saves_no_unclosed_file` and their neighbours |
+| `32dfa44d` | A cached read is checked against the pool | 18 tests of invalidating copies, and of a cache's own transaction | `test_a_read_sees_the_changes_of_other_clients`, `test_an_outage_is_refused_although_a_copy_exists` and their neighbours |
+| `28ece893` | A task works in `/output` | `task_reads_only_its_mounts_and_writes_only_tmp` | `native_sandbox.rs`, with `file_in_the_working_directory_fails_the_task_unless_it_is_discarded` |
+| `8120c4aa`, `e9fd452a` | Two bugs became conditions of the guarantees | `test_manifest_reaches_intact_shard_after_chunk_loss`, `receipt_for_another_lab_settles_batch` | `accept_loss_lists_the_retained_versions_that_lack_a_chunk`, `receipt_for_another_lab_settles_batch_and_counts_once` |
+| `8fd5fc04` | Large values have byte credit in place of windows | One test each of `chunk_windows.rs`, `overload.rs` and `writes.rs` | `values_wait_in_order_for_the_granted_credit_which_expires`, `large_value_times_out_only_after_its_writer_reports_no_further_progress` |
+| `a7622e36` | The write window follows a latency target | Three of `write_window.rs` | Its present tests, and the scenarios in `capacity.rs` |
+| `c2fbd2df`, `0d58b6ea`, `6b30ab89` | One [tick](ticks.md) per node, on a monotonic clock | One test each of `commit_clock.rs`, `commit_pacer.rs` and `inbox.rs` | The tests of `commit_clock.rs`, and the scenarios in `ticks.rs` |
+| `890deb11`, `3e31d03b`, `3447eb4f`, `1c19fb6d` | Reads probe avoided replicas, TLS keys are renewed, gossip is quieter, and the cache holds records | `fresh_read_asks_exactly_four_members_in_one_round_trip`, `stops_encrypting_at_the_limit_of_the_key`, `idle_node_sends_at_most_three_messages_a_second_at_any_pool_size`, `holds_a_bounded_number_of_complete_receipts_until_they_expire` | The tests that those commits added in the same crates |
+
+## Changed expectations
+
+| Test | Change | Second reader |
+|---|---|---|
+| The campaign tests of `old_disks/` | Up to 15 attempts to reach the trigger | Yes |
+| `test_new_incarnation_keeps_purged_value` | Waits 150 s for the quarantine's erasure | Yes |
+| The simulator's `check_minimal_quorums` | Excuses a shard without a majority for its leases | Yes |
+| `excess_writes...`, `base_latency`, the diagnosis of a stall, the tick and collection scenarios, `locate` | Bounds and steps of the new rules | Yes |
+| `queued_chunks_follow...` | Follows byte credit | No |
+| `test_interrupted_iterator_skips_batch` | Sends SIGINT only while the iterator runs | No |
+| `mass_outage.rs` | Barrier reads meet their target at p95, with a wider bound at p99 | Yes |
+| `slow_down_writer_machine` | The machine is 75 instead of 60 times slower, and must be saturated. At 60, 2 of 48 seeds miss the 10 s | Yes |
+| The simulator's availability check | It sees every replica's promises, and excuses a failover whose prepares a partition has delayed | Yes |
+| `share_syncs_in_writers_site`, `defer_commits_to_busy_replica`, `directory_node_announces_...`, `only_fast_transfers_grow...`, `split_first_shard`, the tests of the sequencer and the write window | Two deferred replicas, announced seals, faster windows and longer loss timeouts | Yes |
+| `test_verification_deadlocks_on_credit` | It requires progress every 30 s, and no longer a total of 130 s | Yes |
+| `collectors_keep_every_retained_value_under_random_faults` | It searches up to 300 seeds, not 60, for an aborted upload | No |
