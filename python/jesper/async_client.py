@@ -294,7 +294,7 @@ class AsyncClient(BaseClient):
     async def submit_job(self, program: FilePath | None = None, **options: Unpack[JobOptions]) -> AsyncJob:
         """See `Client.submit_job`."""
         submission = await run_operation(self._session.jobs.submit_job(build_arguments(program, options)))
-        return AsyncJob(self, report_submission(submission))
+        return AsyncJob(self, *report_submission(submission))
 
     async def get_job(self, reference: str) -> AsyncJob:
         """See `Client.get_job`."""

@@ -338,7 +338,7 @@ class Client(BaseClient):
 
     def submit_job(self, program: FilePath | None = None, **options: Unpack[JobOptions]) -> Job:
         """Queues `program`, or the shell command `wrap`, as `jesper job submit` does. An equal request gives the same job."""
-        return Job(self, report_submission(self._session.jobs.submit_job(build_arguments(program, options)).wait()))
+        return Job(self, *report_submission(self._session.jobs.submit_job(build_arguments(program, options)).wait()))
 
     def get_job(self, reference: str) -> Job:
         """Finds a job by its name, its id or a prefix of that."""

@@ -18,9 +18,10 @@ ProgressCallback = Callable[[JobStatus], object]
 
 
 class BaseJob:
-    def __init__(self, client: BaseClient, job_id: str) -> None:
+    def __init__(self, client: BaseClient, job_id: str, manifest: "_native.Manifest | None" = None) -> None:
         self._client = client
         self.id = job_id
+        self._manifest = manifest
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}({self.id!r})"
@@ -73,16 +74,23 @@ class Job(BaseJob):
         """Returns once the job has completed, and raises `JobFailedError` if it ends in another way.
 
         `on_progress` gets the first status, each one with more finished tasks, and the last one. After `timeout`
-        seconds the call raises `TimeoutError`, and the job continues.
+        seconds the call raises `TimeoutError`, and the job continues. If the submission repeats an exported job, it
+        raises `VerificationError` unless all outputs are equal.
         """
         waiter = _Waiter(timeout, on_progress)
         while not waiter.handle_status(status := waiter.create_operation(self).wait()):
             pass
+        if self._manifest is not None:
+            self._jobs.require_equal_outputs(self.id, self._manifest).wait()
         return status
 
     def list_results(self, *, partial: bool = False) -> list[JobResult]:
-        """Returns the results in index order. Raises if one is missing or suspect, unless `partial` omits those."""
+        """Returns the results in index order. Raises if one is missing, suspect or replaced, unless `partial` omits those."""
         return self._jobs.list_results(self.id, partial).wait()
+
+    def download_results(self, directory: FilePath, *, partial: bool = False) -> None:
+        """Writes the job's own outputs or files to `directory` and checks their digests, as `job results -o` does."""
+        self._jobs.download_results(self.id, directory, partial).wait()
 
     def read_logs(self) -> dict[int, str]:
         """Returns the last 32 KiB of the log of each finished task that has one, by index."""
@@ -108,11 +116,17 @@ class AsyncJob(BaseJob):
         waiter = _Waiter(timeout, on_progress)
         while not waiter.handle_status(status := await run_operation(waiter.create_operation(self))):
             pass
+        if self._manifest is not None:
+            await run_operation(self._jobs.require_equal_outputs(self.id, self._manifest))
         return status
 
     async def list_results(self, *, partial: bool = False) -> list[JobResult]:
         """See `Job.list_results`."""
         return await run_operation(self._jobs.list_results(self.id, partial))
+
+    async def download_results(self, directory: FilePath, *, partial: bool = False) -> None:
+        """See `Job.download_results`."""
+        await run_operation(self._jobs.download_results(self.id, directory, partial))
 
     async def read_logs(self) -> dict[int, str]:
         """See `Job.read_logs`."""
@@ -177,12 +191,14 @@ def build_arguments(program: FilePath | None, options: JobOptions) -> list[str]:
     ]
 
 
-def report_submission(submission: tuple[str, list[str]]) -> str:
-    """Issues the warnings of a submission, and returns the job's id."""
-    job_id, messages = submission
+def report_submission(
+    submission: "tuple[str, list[str], _native.Manifest | None]",
+) -> "tuple[str, _native.Manifest | None]":
+    """Issues the warnings of a submission, and returns the job's id and its manifest."""
+    job_id, messages, manifest = submission
     for message in messages:
         warnings.warn(message, stacklevel=3)
-    return job_id
+    return job_id, manifest
 
 
 def _list_values(value: object) -> list[str]:

@@ -137,6 +137,8 @@ class JobResult:
     worker: str | None
     """`None` if the task was skipped, like `is_confirmed`."""
     is_confirmed: bool | None
+    input_version: int | None = None
+    """The version of `input_address` that the task read. The address alone names the latest one."""
 
     @property
     def output_addresses(self) -> list[str]:

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use futures::TryStreamExt;
-use jesper_jobs::{JobClient, JobDefinition, JobError, JobStatus, TaskResult};
+use jesper_jobs::{JobClient, JobDefinition, JobError, JobManifest, JobStatus, TaskResult};
 use jesper_types::JobId;
 use pyo3::prelude::*;
 
@@ -17,14 +18,18 @@ use crate::runtime::ProcessLocal;
 #[pyclass(frozen, module = "jesper._native")]
 pub struct Jobs(pub ProcessLocal<JobClient>);
 
+/// The output hashes of an exported job, as they were at the submission that repeats it.
+#[pyclass(frozen, module = "jesper._native")]
+pub struct Manifest(JobManifest);
+
 #[pymethods]
 impl Jobs {
-    /// `arguments` are those of `job submit`. Returns the job's id and the warnings.
+    /// `arguments` are those of `job submit`. Returns the job's id, the warnings, and the manifest if it repeats an exported job.
     fn submit_job(&self, arguments: Vec<OsString>) -> Result<Operation> {
         self.create_operation(async move |jobs| {
             let mut warnings = Vec::new();
             let request = JobDefinition::parse_arguments(arguments)?.into_request(&mut warnings)?;
-            Ok((jobs.submit_job(&request).await?.to_string(), warnings))
+            Ok((jobs.submit_job(&request).await?.to_string(), warnings, request.manifest.map(Manifest)))
         })
     }
 
@@ -69,8 +74,22 @@ impl Jobs {
 
     fn list_results(&self, job: String, partial: bool) -> Result<Operation> {
         self.create_job_operation(job, async move |jobs, id| {
-            let results = jobs.list_results(id, None, partial).await?.into_iter();
+            let results = jobs.list_current_results(id, None, partial).await?.into_iter();
             Ok(Vec::from_iter(results.map(|result| describe_result(&jobs, result))))
+        })
+    }
+
+    fn download_results(&self, job: String, directory: PathBuf, partial: bool) -> Result<Operation> {
+        let directory = std::path::absolute(directory)?;
+        self.create_job_operation(job, async move |jobs, id| {
+            Ok(jobs.download_results(id, None, partial, &directory).await.map(drop)?)
+        })
+    }
+
+    fn require_equal_outputs(&self, job: String, manifest: &Manifest) -> Result<Operation> {
+        let manifest = manifest.0.clone();
+        self.create_job_operation(job, async move |jobs, id| {
+            Ok(jobs.require_equal_outputs(id, &manifest).await.map(drop)?)
         })
     }
 
@@ -155,6 +174,7 @@ fn describe_result(jobs: &JobClient, result: TaskResult) -> impl IntoOutput + us
         stdout_address.map(|address| address.to_string()),
         receipt.map(|receipt| membership.get_node_name(&receipt.result().worker)),
         receipt.map(|receipt| receipt.acceptance.is_confirmed),
+        result.input_version,
     );
     Dataclass("JobResult", fields)
 }

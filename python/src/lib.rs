@@ -30,7 +30,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
-        jobs::Jobs,
+        jobs::{Jobs, Manifest},
         native_stack::{
             find_library_path, find_symbol_name, is_collecting_cycles, list_destructors,
             list_stack_functions, record_collection_phase,

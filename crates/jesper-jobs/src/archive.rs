@@ -31,13 +31,17 @@ pub(crate) struct LimitedReader {
 struct GzipMembers(Option<GzDecoder<BufReader<File>>>);
 
 /// Writes an archive that depends only on the names, contents and executable bits in `directory`.
-pub(crate) fn pack_directory(directory: &Path, archive: &File) -> io::Result<()> {
+/// `is_omitted` is called for regular files.
+pub(crate) fn pack_directory(directory: &Path, archive: &File, is_omitted: fn(&Path) -> bool) -> io::Result<()> {
     let mut builder = tar::Builder::new(BufWriter::new(archive));
     builder.mode(tar::HeaderMode::Deterministic);
     builder.follow_symlinks(false);
     builder.sparse(false);
     for entry in walkdir::WalkDir::new(directory).min_depth(1).sort_by_file_name() {
         let entry = entry?;
+        if entry.file_type().is_file() && is_omitted(entry.path()) {
+            continue;
+        }
         builder.append_path_with_name(
             entry.path(),
             entry.path().strip_prefix(directory).map_err(io::Error::other)?,
@@ -235,7 +239,7 @@ mod tests {
             (tempdir().unwrap(), tempdir().unwrap(), NamedTempFile::new().unwrap());
         fs::create_dir(source.path().join("bin")).unwrap();
         fs::write(source.path().join("bin/tool"), [7; 10_000]).unwrap();
-        pack_directory(source.path(), archive.as_file()).unwrap();
+        pack_directory(source.path(), archive.as_file(), |_| false).unwrap();
         let byte_count = measure_archive(archive.path()).unwrap();
         assert!(unpack_archive(archive.path(), destination.path(), byte_count - 1, || Ok(())).is_err());
         unpack_archive(archive.path(), destination.path(), byte_count, || Ok(())).unwrap();

@@ -23,6 +23,20 @@ impl TaskArray {
         Self(vec![IndexRange { first: 0, last, step: std::num::NonZeroU32::MIN }])
     }
 
+    /// Returns the array of the ascending `indexes`, unless they are none or need too many ranges.
+    pub(crate) fn from_indexes(indexes: impl IntoIterator<Item = u32>) -> Option<Self> {
+        let mut ranges = Vec::<IndexRange>::new();
+        for index in indexes {
+            match ranges.last_mut() {
+                Some(range) if range.first == range.last || index - range.last == range.step.get() => {
+                    (range.step, range.last) = ((index - range.last).try_into().ok()?, index);
+                }
+                _ => ranges.push(IndexRange { first: index, last: index, step: std::num::NonZeroU32::MIN }),
+            }
+        }
+        (1..=MAX_RANGES).contains(&ranges.len()).then_some(Self(ranges))
+    }
+
     pub fn count_tasks(&self) -> u64 {
         self.0.iter().map(|range| u64::from(range.last.saturating_sub(range.first) / range.step) + 1).sum()
     }
@@ -107,6 +121,8 @@ mod tests {
         assert_eq!(Vec::from_iter(array.list_indexes()), expected);
         assert_eq!(Vec::from_iter((0..40).filter(|&index| array.contains(index))), expected);
         assert_eq!((array.count_tasks(), array.get_bounds()), (7, (1, 28)));
+        assert!(TaskArray::from_indexes(expected).unwrap().list_indexes().eq(expected));
+        assert_eq!(TaskArray::from_indexes(0..4), Some(TaskArray::from_last_index(3)));
         assert_eq!(TaskArray::from_last_index(u32::MAX).count_tasks(), 1 << 32);
     }
 

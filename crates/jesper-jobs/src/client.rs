@@ -1,8 +1,12 @@
 //! The user's side of jobs: submit, inspect, cancel and fetch results. It keeps no state, so a job
 //! does not depend on the process that submitted it.
 
+mod cancellation;
+mod suspects;
+
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::HashSet,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -13,13 +17,16 @@ use futures::{
     stream::{self, BoxStream},
 };
 use jesper_client::{Address, Client};
-use jesper_types::{JobId, LabId, NodeId, Timestamp, WorkReceipt, get_system_time, wire::Condition};
+use jesper_types::{JobId, Key, LabId, NodeId, Timestamp, WorkReceipt, get_system_time, wire::Condition};
 
+pub(crate) use self::suspects::SkipOrigin;
 use crate::{
     JobError, JobHeader, JobProgress, JobRequest, Result, TaskArray, TaskFailure,
+    files::{DigestCheck, FileWriter},
     names::NamedJob,
     protocol::{ServiceRequest, call_node},
     scheduler::find_scheduler,
+    spec::JobSpec,
     store::{JobOutcome, JobRecord, JobStore, JobSummary, QueueState},
     submit::{Predecessors, prepare_job},
 };
@@ -37,6 +44,8 @@ const MAX_UPLOAD_ATTEMPTS: u32 = 3;
 #[derive(Clone)]
 pub struct JobClient {
     pub(crate) store: JobStore,
+    /// That of the job whose output was last opened. A header never changes.
+    cached_header: Arc<tokio::sync::Mutex<Option<JobHeader>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -84,7 +93,7 @@ impl JobState {
 
 impl JobClient {
     pub fn new(client: Client) -> Self {
-        Self { store: JobStore { client } }
+        Self { store: JobStore { client }, cached_header: Arc::default() }
     }
 
     pub fn client(&self) -> &Client {
@@ -114,7 +123,7 @@ impl JobClient {
             Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, skipped_count, .. }) => {
                 // A task that was skipped stays finished.
                 skip_existing |= skipped_count > 0;
-                self.store.restore_files(id, &job.spec).await?;
+                self.restore_files(id, &job.spec).await?;
                 // An empty log is not saved, so a task that now succeeds would keep the log of its failure.
                 // A job can end between a task's log and its failure record.
                 let accepted_indexes: HashSet<u32> = self
@@ -135,7 +144,7 @@ impl JobClient {
                 !job.spec.needs_authorization() && self.store.has_current_spec(id).await?
             }
             Ok(JobStatus { state: JobState::Deleted, .. }) => return Err(create_deleted_error()),
-            Ok(_) => return self.store.restore_files(id, &job.spec).await.map(|()| Some(id)),
+            Ok(_) => return self.restore_files(id, &job.spec).await.map(|()| Some(id)),
             Err(JobError::NotFound(_)) => false,
             Err(error) => return Err(error),
         };
@@ -149,6 +158,9 @@ impl JobClient {
             Ok(JobState::Failed | JobState::Cancelled) | Err(JobError::NotFound(_)) => {}
             Err(error) => return Err(error),
         }
+        // A job that was submitted during the upload is earlier too.
+        self.store.supersede_active_jobs(id, &job.spec).await?;
+        let output_prefix = job.spec.extension.output_prefix.as_ref();
         let summary = JobSummary {
             skip_existing,
             has_current_bytecode: job.has_current_bytecode,
@@ -167,11 +179,24 @@ impl JobClient {
         };
         // A summary without an outcome or a queue record means `cancelled`, so the queue record comes first. Its
         // second version restarts a scheduler that has read the previous summary.
-        self.write_queue_record(id).await?;
+        self.write_queue_record(id, output_prefix).await?;
         self.store.write_record(JobRecord::Summary(id), &summary, Condition::Always).await?;
-        self.write_queue_record(id).await?;
+        self.write_queue_record(id, output_prefix).await?;
         self.notify_schedulers().await;
         Ok(Some(id))
+    }
+
+    /// Makes the files of job `id` the latest versions of their keys again, except for suspect ones. An accepted task
+    /// cannot run twice, so a resubmission would otherwise leave another job's files, or none, under the prefix.
+    async fn restore_files(&self, id: JobId, spec: &JobSpec) -> Result<()> {
+        let Some(prefix) = &spec.extension.output_prefix else { return Ok(()) };
+        let has_superseded_job = self.store.supersede_active_jobs(id, spec).await?;
+        let tasks = self.store.list_task_files(id).await?.into_iter().flatten();
+        let suspect_indexes = self.list_suspect_indexes(id).await?;
+        let tasks = tasks.filter(|task| !suspect_indexes.contains(&task.index));
+        let mut files = Vec::from_iter(tasks.flat_map(|task| task.files));
+        files.retain(|file| file.key.as_bytes().starts_with(prefix.as_bytes()));
+        FileWriter::new(&self.store, id, prefix).restore_files(files, has_superseded_job).await
     }
 
     async fn resolve_predecessors(&self, request: &JobRequest) -> Result<Predecessors> {
@@ -193,7 +218,7 @@ impl JobClient {
         let description = format!("--after needs job {id:.12} ({})", summary.name);
         match state {
             JobState::Queued | JobState::Running => Ok(false),
-            JobState::Completed if self.list_suspect_tasks(id).await?.values().all(Vec::is_empty) => Ok(true),
+            JobState::Completed if self.list_suspect_indexes(id).await?.is_empty() => Ok(true),
             JobState::Completed => Err(JobError::Unconfirmed(format!(
                 "{description}, which has unconfirmed results from an excluded lab"
             ))),
@@ -202,20 +227,10 @@ impl JobClient {
     }
 
     /// Fails if the job has been deleted since its status was read.
-    async fn write_queue_record(&self, id: JobId) -> Result<()> {
-        let key = JobRecord::Queue(id).to_key();
-        if QueueState::from(&self.client().put(&key, Bytes::new()).await?.header).is_deleted {
-            self.client().delete(&key).await?;
-            return Err(create_deleted_error());
-        }
-        Ok(())
-    }
-
-    /// Removes the job from the queue. Its accepted results stay.
-    pub async fn cancel_job(&self, id: JobId) -> Result<()> {
-        if self.store.read_queue_state(id).await?.is_queued {
+    async fn write_queue_record(&self, id: JobId, output_prefix: Option<&Key>) -> Result<()> {
+        if self.store.enqueue_job(id, output_prefix).await?.is_deleted {
             self.client().delete(&JobRecord::Queue(id).to_key()).await?;
-            self.notify_schedulers().await;
+            return Err(create_deleted_error());
         }
         Ok(())
     }
@@ -297,28 +312,6 @@ impl JobClient {
             .collect())
     }
 
-    /// Returns each excluded lab with the indexes of its accepted results that were not confirmed, or only by
-    /// another excluded lab.
-    pub async fn list_suspect_tasks(&self, id: JobId) -> Result<BTreeMap<LabId, Vec<u32>>> {
-        let (mut suspect_tasks, mut void_confirmations) = (BTreeMap::new(), HashSet::new());
-        for lab in self.store.list_excluded_labs(id).await? {
-            suspect_tasks.insert(lab, Vec::new());
-            void_confirmations.extend(self.store.list_indexes(JobRecord::Confirmation(id, lab, 0)).await?);
-        }
-        let mut receipts = self.list_receipts(id);
-        while !suspect_tasks.is_empty()
-            && let Some(receipt) = receipts.try_next().await?
-        {
-            let index = receipt.result().task.index;
-            if let Some(indexes) = suspect_tasks.get_mut(&receipt.result().worker.lab)
-                && (!receipt.acceptance.is_confirmed || void_confirmations.contains(&index))
-            {
-                indexes.push(index);
-            }
-        }
-        Ok(suspect_tasks)
-    }
-
     /// Returns the receipts of the accepted tasks by ascending index.
     pub fn list_receipts(&self, id: JobId) -> BoxStream<'static, Result<WorkReceipt>> {
         self.store.list_receipts(id)
@@ -331,16 +324,23 @@ impl JobClient {
             .then(|| Address { owner, key: JobRecord::Output(*receipt.result()).to_key() })
     }
 
-    /// Returns the pieces of the output that `receipt` accepted.
+    /// Returns the pieces of the output that `receipt` accepted. An error replaces the last one if they do not have
+    /// the receipt's digest.
     pub async fn open_output(&self, receipt: &WorkReceipt) -> Result<BoxStream<'static, Result<Bytes>>> {
         let Some(address) = self.get_output_address(receipt) else { return Ok(stream::empty().boxed()) };
+        let result = receipt.result();
+        let check = DigestCheck::for_output(&self.get_header(result.task.job).await?, result);
         let object = self.client().get(self.client().lab(), &address.key).await?;
-        Ok(object.stream_all().map_err(JobError::from).boxed())
+        Ok(check.stream_object(&object, format!("the stored output of task {}", result.task.index)))
     }
 
     /// Returns the header whose [`JobHeader::create_output_hasher`] checks copies of the job's outputs.
     pub async fn get_header(&self, id: JobId) -> Result<JobHeader> {
-        Ok(self.read_summary(id).await?.header)
+        let mut cached_header = self.cached_header.lock().await;
+        match &*cached_header {
+            Some(header) if header.compute_job_id() == id => Ok(header.clone()),
+            _ => Ok(cached_header.insert(self.read_summary(id).await?.header).clone()),
+        }
     }
 
     /// Returns the index and the log of each finished task of `selection`, or of the job, by ascending index.
@@ -403,6 +403,7 @@ impl JobClient {
         }
         let state = match &summary.outcome {
             _ if summary.is_deleted || queue.is_deleted => JobState::Deleted,
+            Some(outcome) if outcome.is_cancellation() => JobState::Cancelled,
             Some(JobOutcome { error: Some(_), .. }) => JobState::Failed,
             Some(_) => JobState::Completed,
             None if queue.is_queued => JobState::Queued,
@@ -436,7 +437,7 @@ impl JobClient {
         if skip_existing {
             status.skipped_count = self.store.list_indexes(JobRecord::Skipped(id, 0)).await?.len() as u64;
         }
-        if let Some(JobOutcome { progress, error }) = outcome {
+        if let Some(JobOutcome { progress, error }) = outcome.filter(|outcome| !outcome.is_cancellation()) {
             return Ok(JobStatus { progress, error, ..status });
         }
         if state == JobState::Queued
@@ -447,12 +448,21 @@ impl JobClient {
             let state = if is_waiting { JobState::Queued } else { JobState::Running };
             return Ok(JobStatus { state, progress, scheduler: Some(node), ..status });
         }
-        status.progress.accepted_count =
-            self.list_receipts(id).try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?;
+        status.progress.accepted_count = self.count_finished_results(id).await?;
         status.progress.failed_count =
             self.store.list_indexes(JobRecord::Failure { job: id, submitted_at, index: 0 }).await?.len()
                 as u64;
         Ok(status)
+    }
+
+    /// Counts the accepted tasks, but in a job that saves files only those whose files are saved.
+    async fn count_finished_results(&self, id: JobId) -> Result<u64> {
+        let receipt_count = self.list_receipts(id).try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?;
+        if receipt_count == 0 {
+            return Ok(0);
+        }
+        let saved_count = self.store.list_indexes(JobRecord::Files(id, 0)).await?.len() as u64;
+        Ok(if saved_count > 0 || self.store.saves_files(id).await? { saved_count } else { receipt_count })
     }
 
     fn list_directory_nodes(&self) -> Vec<NodeId> {

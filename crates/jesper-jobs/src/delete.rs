@@ -11,7 +11,7 @@ use jesper_client::{Error, ObjectError, ObjectResult};
 use jesper_types::{JobId, Key, KeyRange, RecordHeader, wire::Condition};
 
 use crate::{
-    JobClient, JobError, Result,
+    JobClient, JobError, JobState, Result,
     backoff::compute_backoff,
     spec::{AcceptancePolicy, JobSpec, PinnedFile},
     store::{JobRecord, JobStore, list_result_ranges},
@@ -43,7 +43,13 @@ impl JobClient {
             if queue.is_deleted {
                 return Ok(());
             }
-            if !self.get_status(id).await?.state.is_terminal() {
+            let state = self.get_status(id).await?.state;
+            if state == JobState::Cancelled && queue.is_queued {
+                // The purge would interrupt the saves of its accepted tasks' files.
+                self.cancel_job(id).await?;
+                continue;
+            }
+            if !state.is_terminal() {
                 return Err(JobError::Invalid("the job has not ended; cancel it first".into()));
             }
             let key = JobRecord::Queue(id).to_key();

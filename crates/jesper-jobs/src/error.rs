@@ -24,6 +24,12 @@ pub enum JobError {
     /// A result is from an excluded lab, and no other lab has confirmed it.
     #[error("{0}")]
     Unconfirmed(String),
+    /// An output differs from its signed digest, or from that of an exported job.
+    #[error("{0}")]
+    Mismatch(String),
+    /// A later job has saved a file that the caller expects to be this job's.
+    #[error("{0}")]
+    Superseded(String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -37,9 +43,24 @@ impl JobError {
             Self::Invalid(_) => 2,
             Self::NotFound(_) => 3,
             Self::Unavailable(_) => 4,
-            Self::Unconfirmed(_) => 6,
+            Self::Superseded(_) => 5,
+            Self::Unconfirmed(_) | Self::Mismatch(_) => 6,
             Self::Denied(_) => 8,
         }
+    }
+
+    /// Returns whether a local file has failed, also as the source of a put.
+    pub(crate) fn is_local_io(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::Pool(ObjectError::Io(_)))
+    }
+
+    /// Returns whether a conditional write has found another version.
+    pub(crate) fn is_conflict(&self) -> bool {
+        matches!(self, Self::Pool(ObjectError::Record(Error::Conflict { .. })))
+    }
+
+    pub(crate) fn is_quota_exceeded(&self) -> bool {
+        matches!(self, Self::Pool(ObjectError::Record(Error::QuotaExceeded(_))))
     }
 
     /// Returns whether the same call can succeed later or on another node.

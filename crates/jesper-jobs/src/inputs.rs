@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use jesper_client::{AddressError, Client, ObjectError, ObjectInfo, ReadAddress, Visibility};
 use jesper_types::{Key, KeyRange};
 
-use crate::{JobError, PinnedFile, Result, TaskArray, spec::validate_paths};
+use crate::{JobError, PinnedFile, Result, TaskArray, files::PredecessorFiles, spec::validate_paths};
 
 const MAX_COMMON_INPUTS: u64 = 4096;
 
@@ -75,7 +75,7 @@ impl InputSelection {
         {
             foreign.each = self.each.take();
         }
-        let pins = foreign.pin_inputs(client).await?;
+        let pins = foreign.pin_inputs(client, &PredecessorFiles::default()).await?;
         if foreign.each.is_some() {
             self.array = Some(pins.array.clone());
         }
@@ -98,11 +98,11 @@ impl InputSelection {
         Ok(())
     }
 
-    pub async fn pin_inputs(&self, client: &Client) -> Result<PinnedInputs> {
-        let (array, task_inputs) = self.pin_task_inputs(client).await?;
+    pub async fn pin_inputs(&self, client: &Client, predecessors: &PredecessorFiles) -> Result<PinnedInputs> {
+        let (array, task_inputs) = self.pin_task_inputs(client, predecessors).await?;
         let mut inputs = Vec::new();
         for JobInput { name, source } in &self.inputs {
-            for file in self.pin_input(client, source).await? {
+            for file in self.pin_input(client, predecessors, source).await? {
                 let path = match name {
                     Some(name) if is_directory(&source.address.key) => format!("{name}/{}", file.path),
                     Some(name) => name.clone(),
@@ -114,14 +114,14 @@ impl InputSelection {
         Ok(PinnedInputs { array, inputs, task_inputs })
     }
 
-    async fn pin_task_inputs(&self, client: &Client) -> Result<(TaskArray, Vec<PinnedFile>)> {
+    async fn pin_task_inputs(&self, client: &Client, predecessors: &PredecessorFiles) -> Result<(TaskArray, Vec<PinnedFile>)> {
         let array = self.array.clone();
         let Some(source) = &self.each else {
             return Ok((array.unwrap_or_else(|| TaskArray::from_last_index(0)), Vec::new()));
         };
         let max_task_count =
             client.records().get_membership().tier_table().get_tier(usize::MAX).max_job_tasks;
-        let inputs = self.pin_each(client, source, max_task_count.min(u32::MAX.into())).await?;
+        let inputs = self.pin_each(client, predecessors, source, max_task_count.min(u32::MAX.into())).await?;
         inputs.chunks(1).try_for_each(validate_paths)?;
         let array = array.unwrap_or_else(|| TaskArray::from_last_index(inputs.len() as u32 - 1));
         match array.list_indexes().find(|&index| index as usize >= inputs.len()) {
@@ -138,6 +138,7 @@ impl InputSelection {
     async fn pin_each(
         &self,
         client: &Client,
+        predecessors: &PredecessorFiles,
         source: &ReadAddress,
         max_count: u64,
     ) -> Result<Vec<PinnedFile>> {
@@ -145,13 +146,13 @@ impl InputSelection {
         if let Some(name) = key.name().strip_suffix(b"*") {
             let mut prefix = source.clone();
             prefix.address.key = Key::new(key.namespace(), name).map_err(ObjectError::from)?;
-            return self.pin_prefix(client, &prefix, "", max_count).await;
+            return self.pin_prefix(client, predecessors, &prefix, "", max_count).await;
         }
         if is_directory(key) {
-            return self.pin_prefix(client, source, "", max_count).await;
+            return self.pin_prefix(client, predecessors, source, "", max_count).await;
         }
-        let files = match self.pin_prefix(client, source, "/", max_count).await {
-            Err(JobError::NotFound(_)) => self.pin_input(client, source).await,
+        let files = match self.pin_prefix(client, predecessors, source, "/", max_count).await {
+            Err(JobError::NotFound(_)) if !predecessors.has_files_under(source) => self.pin_input(client, predecessors, source).await,
             result => result,
         };
         files.map_err(|error| match error {
@@ -162,30 +163,39 @@ impl InputSelection {
         })
     }
 
-    async fn pin_input(&self, client: &Client, source: &ReadAddress) -> Result<Vec<PinnedFile>> {
+    async fn pin_input(&self, client: &Client, predecessors: &PredecessorFiles, source: &ReadAddress) -> Result<Vec<PinnedFile>> {
         if is_directory(&source.address.key) {
-            return self.pin_prefix(client, source, "", MAX_COMMON_INPUTS).await;
+            return self.pin_prefix(client, predecessors, source, "", MAX_COMMON_INPUTS).await;
         }
-        let info = client.open_view(source).await?.get_info(&source.address.key).await?;
-        Ok(vec![self.pin_record(source, info)?])
+        let (latest, absence) = match client.open_view(source).await?.get_info(&source.address.key).await {
+            Err(error @ ObjectError::Missing { .. }) => (Vec::new(), Some(error)),
+            result => (vec![result?], None),
+        };
+        let range = KeyRange::point(source.address.key.as_bytes());
+        let infos = predecessors.select_versions(client, source, &range, latest).await?;
+        match absence.filter(|_| infos.is_empty()) {
+            Some(error) => Err(error.into()),
+            None => infos.into_iter().map(|info| self.pin_record(source, info)).collect(),
+        }
     }
 
     /// Pins the records whose keys start with `source` and `separator`, except for directory markers.
     async fn pin_prefix(
         &self,
         client: &Client,
+        predecessors: &PredecessorFiles,
         source: &ReadAddress,
         separator: &str,
         max_count: u64,
     ) -> Result<Vec<PinnedFile>> {
         let range = KeyRange::prefix([source.address.key.as_bytes(), separator.as_bytes()].concat());
-        let files: Vec<_> = (client.open_view(source).await?.list(range, u64::MAX))
+        let latest: Vec<_> = (client.open_view(source).await?.list(range.clone(), u64::MAX))
             .try_filter(|info| ready(info.size > 0 || !is_directory(info.key())))
             .take(max_count as usize + 1)
-            .map_err(JobError::from)
-            .and_then(|info| ready(self.pin_record(source, info)))
             .try_collect()
             .await?;
+        let infos = predecessors.select_versions(client, source, &range, latest).await?;
+        let files = infos.into_iter().map(|info| self.pin_record(source, info)).collect::<Result<Vec<_>>>()?;
 
         match files.len() as u64 {
             0 => Err(JobError::NotFound(format!("no record starts with {source}{separator}"))),

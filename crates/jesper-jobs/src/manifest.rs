@@ -11,13 +11,17 @@ use jesper_types::JobId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    JobClient, JobError, PinnedFile, Result, TaskArray, TaskResult,
+    JobClient, JobError, PinnedFile, Result, TaskArray, TaskDefinition, TaskResult,
     inputs::{InputSelection, PinnedInputs, create_pinned_file},
     program::{describe_file_error, open_regular_file},
     spec::{JobSpec, validate_paths},
 };
 
 const MAX_CONCURRENT_READS: usize = 32;
+const MAX_SHOWN_DIFFERENCES: usize = 20;
+/// In a job that repeats only some tasks of an exported one, this variable holds that job's array. It is part of the
+/// id. The scheduler removes it, and the tasks' variables describe that array.
+const ARRAY_VARIABLE: &str = "JESPER_EXPORTED_ARRAY";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +31,9 @@ pub struct JobManifest {
     inputs: Vec<ManifestInput>,
     task_inputs: Vec<ManifestInput>,
     outputs: OutputHashes,
+    /// The array of the job file, if that has exactly the tasks of `outputs`. It also fixes their step.
+    #[serde(skip)]
+    pub(crate) array: Option<TaskArray>,
 }
 
 /// For each task index, the BLAKE3 hash of each file by its name. Standard output has the empty name.
@@ -48,6 +55,25 @@ impl JobManifest {
         parse().map_err(|error| describe_file_error(path, error))
     }
 
+    pub(crate) fn has_exact_tasks(&self, array: &TaskArray) -> bool {
+        array.list_indexes().eq(self.outputs.keys().copied())
+    }
+
+    /// Returns the array of the exported job.
+    pub(crate) fn get_array(&self) -> Result<TaskArray> {
+        let array = self.array.clone().or_else(|| TaskArray::from_indexes(self.outputs.keys().copied()));
+        array.ok_or_else(|| JobError::Invalid("the tasks of the manifest are no valid --array".into()))
+    }
+
+    /// Returns the variable with which the tasks of `array` see the array of the exported job, if that is another.
+    pub(crate) fn create_array_variable(&self, array: Option<&TaskArray>) -> Result<Option<(String, String)>> {
+        let exported_array = self.get_array()?;
+        let is_subset = array.is_some_and(|array| {
+            !self.has_exact_tasks(array) && array.list_indexes().all(|index| self.outputs.contains_key(&index))
+        });
+        Ok(is_subset.then(|| (ARRAY_VARIABLE.into(), exported_array.to_string())))
+    }
+
     /// Pins the listed versions. `selection` has the array and the consent, and must name no input.
     pub(crate) async fn pin_inputs(
         &self,
@@ -59,7 +85,7 @@ impl JobManifest {
                 "--manifest fixes the inputs, so it excludes --input and --each".into(),
             ));
         }
-        let array = selection.array.clone().unwrap_or_else(|| TaskArray::from_last_index(0));
+        let array = selection.array.clone().map_or_else(|| self.get_array(), Ok)?;
         if !self.task_inputs.is_empty() && array.get_bounds().1 as usize >= self.task_inputs.len() {
             return Err(JobError::Invalid(format!(
                 "--array exceeds the manifest's {} task inputs",
@@ -73,6 +99,14 @@ impl JobManifest {
         let (inputs, task_inputs) = (pin_all(&self.inputs).await?, pin_all(&self.task_inputs).await?);
         task_inputs.chunks(1).try_for_each(validate_paths)?;
         Ok(PinnedInputs { array, inputs, task_inputs })
+    }
+}
+
+impl TaskDefinition {
+    /// Removes [`ARRAY_VARIABLE`], and returns its first value. A job can repeat a job that was a part of another.
+    pub(crate) fn take_exported_array(&mut self) -> Option<TaskArray> {
+        let values = Vec::from_iter(self.variables.extract_if(.., |(name, _)| name == ARRAY_VARIABLE));
+        values.first()?.1.parse().ok()
     }
 }
 
@@ -122,7 +156,22 @@ impl JobClient {
             inputs: describe(&spec.definition.inputs),
             task_inputs: describe(&spec.task_inputs),
             outputs: self.hash_outputs(id).await?,
+            array: None,
         })
+    }
+
+    /// Fails if an output of the completed job `id` differs from `manifest`. Returns the number of the exported job's
+    /// tasks that `id` does not have.
+    pub async fn require_equal_outputs(&self, id: JobId, manifest: &JobManifest) -> Result<u64> {
+        let differences = self.compare_outputs(id, manifest).await?;
+        if !differences.is_empty() {
+            let shown = differences[..differences.len().min(MAX_SHOWN_DIFFERENCES)].join("\n");
+            return Err(JobError::Mismatch(format!(
+                "{} outputs differ from those of the exported job:\n{shown}",
+                differences.len()
+            )));
+        }
+        Ok((manifest.outputs.len() as u64).saturating_sub(self.get_status(id).await?.task_count))
     }
 
     /// Returns a description of each output of the completed job `id` that differs from `manifest`.

@@ -212,7 +212,7 @@ pub(crate) fn validate_limits(limits: &TaskLimits) -> Result<()> {
 
 /// Checks that the paths of `files` stay inside their mount and can all exist at once.
 pub(crate) fn validate_paths(files: &[PinnedFile]) -> Result<()> {
-    let mut paths: Vec<_> = files.iter().map(|file| Path::new(&file.path)).collect();
+    let paths: Vec<_> = files.iter().map(|file| Path::new(&file.path)).collect();
     let is_file_name = |part| matches!(part, Component::Normal(name) if name.len() < 256 && !name.as_encoded_bytes().contains(&0));
     // `Path` ignores a final `/` or `/.`, with which a worker cannot create the file.
     let ends_with_file_name = |path: &Path| {
@@ -224,9 +224,14 @@ pub(crate) fn validate_paths(files: &[PinnedFile]) -> Result<()> {
     {
         return Err(JobError::Invalid(format!("input name {path:?} is not a relative file path")));
     }
-    paths.sort_unstable();
-    match paths.windows(2).find(|pair| pair[1].starts_with(pair[0])) {
-        Some(pair) => Err(JobError::Invalid(format!("two inputs or files use the path {:?}", pair[0]))),
+    match find_nested_paths(paths) {
+        Some([path, _]) => Err(JobError::Invalid(format!("two inputs or files use the path {path:?}"))),
         None => Ok(()),
     }
+}
+
+/// Returns two of `paths`, of which the second is the first or lies in it.
+pub(crate) fn find_nested_paths(mut paths: Vec<&Path>) -> Option<[&Path; 2]> {
+    paths.sort_unstable();
+    paths.windows(2).find(|pair| pair[1].starts_with(pair[0])).map(|pair| [pair[0], pair[1]])
 }

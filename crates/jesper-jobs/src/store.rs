@@ -14,10 +14,16 @@ use jesper_types::{
     Timestamp, WorkReceipt, WorkResult, decode, encode, wire::Condition,
 };
 
-use crate::{JobError, JobHeader, Result, inputs::PinnedInputs, spec::JobSpec};
+use crate::{JobError, JobHeader, Result, files::have_common_keys, inputs::PinnedInputs, spec::JobSpec};
 
 const MAX_CONCURRENT_READS: usize = 32;
 const TASK_COUNT_ATTRIBUTE: &str = "task-count";
+/// The attribute of a queue record with the job's output prefix in hexadecimal. It is empty for a job without one.
+const PREFIX_ATTRIBUTE: &str = "output-prefix";
+/// The attribute of the queue record of a cancelled job whose accepted results are still being saved.
+const STOPPING_ATTRIBUTE: &str = "stopping";
+/// The error in the outcome of a cancelled job.
+const CANCELLATION_ERROR: &str = "the job was cancelled";
 
 /// Settings that do not affect results. They are not part of the job id, so a resubmission can change them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,7 +61,7 @@ pub(crate) struct JobSummary {
     pub options: SchedulingOptions,
     /// Also separates the failures of this submission from those of earlier ones.
     pub submitted_at: Timestamp,
-    /// `None` while the job is in the queue, and after it is cancelled.
+    /// `None` while the job is active. A cancellation at the quota, or by a release up to 0.5.0, leaves it `None`.
     pub outcome: Option<JobOutcome>,
     /// Only versions up to 0.2.0 set it. Later ones mark a deletion in the queue record.
     pub is_deleted: bool,
@@ -91,6 +97,12 @@ pub(crate) enum JobRecord {
     Files(JobId, u32),
     /// The files of an earlier job because of which a task was skipped.
     Skipped(JobId, u32),
+    /// The first job was submitted while the second one was active, and both can save the same keys.
+    Earlier(JobId, JobId),
+    /// The inverse of [`Self::Earlier`]. A resubmission of the first job deletes it.
+    Later(JobId, JobId),
+    /// A lab that was outvoted in a job whose settings have this keyed hash.
+    Outvoted(blake3::Hash, LabId),
     /// Holds the job and the index of the last task that saved files with this fingerprint.
     Fingerprint(blake3::Hash),
     /// Holds the id of the job that was last submitted with the name that has this keyed hash.
@@ -122,6 +134,16 @@ pub(crate) struct QueueState {
     pub is_deleted: bool,
 }
 
+/// A live queue record.
+pub(crate) struct QueueEntry {
+    pub id: JobId,
+    pub version: u64,
+    /// Whether the job is cancelled, and stays in the queue only until the files of its accepted tasks are saved.
+    pub is_stopping: bool,
+    /// It is empty for a job without one, and `None` in a record of a release up to 0.5.0.
+    output_prefix: Option<Vec<u8>>,
+}
+
 #[derive(Clone)]
 pub(crate) struct JobStore {
     pub client: Client,
@@ -136,6 +158,24 @@ fn read_final_flag(reader: &mut impl io::Read) -> io::Result<bool> {
 impl Default for SchedulingOptions {
     fn default() -> Self {
         Self { max_parallel: 256, attempt_limit: 3, max_failures: 100 }
+    }
+}
+
+impl JobOutcome {
+    /// Its progress is empty, because a task can be accepted until the scheduler notices the cancellation.
+    pub fn create_cancellation() -> Self {
+        Self { progress: JobProgress::default(), error: Some(CANCELLATION_ERROR.into()) }
+    }
+
+    pub fn is_cancellation(&self) -> bool {
+        self.error.as_deref() == Some(CANCELLATION_ERROR)
+    }
+}
+
+impl QueueEntry {
+    pub fn may_save_under(&self, prefix: &Key) -> bool {
+        let own_prefix = self.output_prefix.as_ref();
+        own_prefix.is_none_or(|bytes| !bytes.is_empty() && have_common_keys(bytes, prefix.as_bytes()))
     }
 }
 
@@ -154,6 +194,9 @@ impl JobRecord {
             Self::Inputs(job) => format!("inputs/{job}/pins"),
             Self::Files(job, index) => format!("files/{job}/{index:010}"),
             Self::Skipped(job, index) => format!("skipped/{job}/{index:010}"),
+            Self::Earlier(job, other_job) => format!("earlier/{job}/{other_job}"),
+            Self::Later(job, other_job) => format!("later/{job}/{other_job}"),
+            Self::Outvoted(hash, lab) => format!("outvoted/{hash}/{lab}"),
             Self::Fingerprint(hash) => format!("fingerprint/{hash}"),
             Self::Name(hash) => format!("name/{hash}"),
             Self::File(hash) => format!("file/{hash}"),
@@ -176,8 +219,8 @@ impl JobRecord {
 }
 
 /// Returns the ranges of all records that the tasks of `job` produce.
-pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 9] {
-    ["files", "skipped", "inputs", "output", "failure", "log", "exclusion", "confirmation", "dispute"]
+pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 11] {
+    ["files", "skipped", "inputs", "output", "failure", "log", "exclusion", "confirmation", "dispute", "earlier", "later"]
         .map(|kind| get_result_range(kind, job))
 }
 
@@ -241,6 +284,12 @@ impl JobStore {
         Ok(spec)
     }
 
+    /// Returns whether `job` has a specification with an output prefix.
+    pub async fn saves_files(&self, job: JobId) -> Result<bool> {
+        let spec = self.read_record::<JobSpec>(JobRecord::Spec(job)).await?;
+        Ok(spec.is_some_and(|(spec, _)| spec.extension.output_prefix.is_some()))
+    }
+
     /// Saves `pins`, unless another scheduler has saved its own.
     pub async fn save_pins(&self, job: JobId, pins: &PinnedInputs) -> Result<()> {
         let mut options = PutOptions { condition: Condition::NotLive, ..Default::default() };
@@ -290,6 +339,38 @@ impl JobStore {
         Ok(header.as_ref().map(QueueState::from).unwrap_or_default())
     }
 
+    /// Puts the queue record of `job`. Each new version restarts the job's scheduler.
+    pub async fn enqueue_job(&self, job: JobId, output_prefix: Option<&Key>) -> Result<QueueState> {
+        let mut options = PutOptions::default();
+        let prefix = hex::encode(output_prefix.map_or(&[][..], Key::as_bytes));
+        options.metadata.system.insert(PREFIX_ATTRIBUTE.into(), prefix);
+        let saved = self.client.put_with(&JobRecord::Queue(job).to_key(), Vec::new(), options).await?;
+        Ok(QueueState::from(&saved.header))
+    }
+
+    /// Replaces `version` of the queue record of the cancelled `job`, so that its scheduler only finishes its saves.
+    pub async fn mark_as_stopping(&self, job: JobId, version: u64) -> Result<QueueState> {
+        let mut options = PutOptions { condition: Condition::Version(version), ..Default::default() };
+        options.metadata.system.insert(STOPPING_ATTRIBUTE.into(), String::new());
+        let saved = self.client.put_with(&JobRecord::Queue(job).to_key(), Vec::new(), options).await?;
+        Ok(QueueState::from(&saved.header))
+    }
+
+    /// Returns the queue by ascending job id.
+    pub async fn list_queue(&self) -> Result<Vec<QueueEntry>> {
+        let range = JobRecord::Queue(JobId([0; 32])).get_sibling_range();
+        let entries = self.client.list(self.client.lab(), range, u64::MAX).try_filter_map(|info| {
+            let attributes = &info.metadata.system;
+            future::ok(parse_job_id(get_last_segment(info.key())).map(|id| QueueEntry {
+                id,
+                version: info.header.version,
+                is_stopping: attributes.contains_key(STOPPING_ATTRIBUTE),
+                output_prefix: attributes.get(PREFIX_ATTRIBUTE).and_then(|text| hex::decode(text).ok()),
+            }))
+        });
+        Ok(entries.try_collect().await?)
+    }
+
     pub async fn list_queue_states(&self) -> Result<HashMap<JobId, QueueState>> {
         let range = JobRecord::Queue(JobId([0; 32])).get_sibling_range();
         let headers = self.client.list_headers(self.client.lab(), range, u64::MAX, true);
@@ -314,10 +395,29 @@ impl JobStore {
             .collect())
     }
 
+    /// Returns the jobs in the last segments of the siblings of `record`.
+    pub async fn list_related_jobs(&self, record: JobRecord) -> Result<Vec<JobId>> {
+        Ok(self.list_siblings(record, parse_job_id).await?.into_iter().map(|(job, _)| job).collect())
+    }
+
     pub async fn list_excluded_labs(&self, job: JobId) -> Result<Vec<LabId>> {
-        let labs =
-            self.list_siblings(JobRecord::Exclusion(job, LabId::default()), |text| text.parse().ok()).await?;
+        self.list_labs(JobRecord::Exclusion(job, LabId::default())).await
+    }
+
+    /// Returns the labs in the last segments of the siblings of `record`.
+    pub async fn list_labs(&self, record: JobRecord) -> Result<Vec<LabId>> {
+        let labs = self.list_siblings(record, |text| text.parse().ok()).await?;
         Ok(labs.into_iter().map(|(lab, _)| lab).collect())
+    }
+
+    /// Returns the accepted results of `job` whose files are not saved.
+    pub async fn list_unsaved_results(&self, job: JobId) -> Result<Vec<WorkResult>> {
+        let saved_indexes = self.list_indexes(JobRecord::Files(job, 0)).await?;
+        let results = self.list_receipts(job).map_ok(|receipt| *receipt.result());
+        results
+            .try_filter(|result| future::ready(saved_indexes.binary_search(&result.task.index).is_err()))
+            .try_collect()
+            .await
     }
 
     /// Returns the saved receipts of `job` by ascending index.
@@ -351,7 +451,7 @@ impl JobStore {
     }
 }
 
-fn parse_job_id(text: &str) -> Option<JobId> {
+pub(crate) fn parse_job_id(text: &str) -> Option<JobId> {
     Some(JobId(hex::decode(text).ok()?.try_into().ok()?))
 }
 

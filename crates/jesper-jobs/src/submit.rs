@@ -10,11 +10,11 @@ use jesper_types::{JobId, LabId, encode, wire::Condition};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
-    JobError, JobRequest, PinnedArchive, PinnedFile, Program, ProgramSource, Result, Runtime, TaskArray,
+    JobClient, JobError, JobRequest, PinnedArchive, PinnedFile, Program, ProgramSource, Result, Runtime, TaskArray,
     TaskDefinition, Verification,
     environment::{PreparedEnvironment, prepare_environment},
     fetch_penalized_labs, fetch_tally, fetch_tiers,
-    files::resolve_output_prefix,
+    files::{PredecessorFiles, resolve_output_prefix},
     inputs::{InputSelection, PinnedInputs, create_pinned_file, decode_file_name},
     program::{convert_script, convert_script_file, describe_file_error, detect_runtime, open_regular_file},
     run_blocking,
@@ -101,7 +101,11 @@ pub(crate) async fn prepare_job(
             return Err(JobError::Invalid("--manifest fixes the inputs, so it excludes --after".into()));
         }
         Some(manifest) => Some(manifest.pin_inputs(&store.client, &selection).await?),
-        None if predecessors.are_completed => Some(selection.pin_inputs(&store.client).await?),
+        None if predecessors.are_completed => {
+            let jobs = JobClient::new(store.client.clone());
+            let files = Box::pin(PredecessorFiles::load(&jobs, &predecessors.ids, &selection)).await?;
+            Some(selection.pin_inputs(&store.client, &files.accept_edits()).await?)
+        }
         None => selection.check_namespaces(&store.client).await.map(|()| None)?,
     };
     let array = builder.select_deferred_array(&selection);
@@ -126,9 +130,13 @@ pub(crate) async fn prepare_job(
             AcceptancePolicy::Validator(builder.add_program(&ProgramSource::File(path.clone()), &[]).await?)
         }
     };
+    let array_variable = match &request.manifest {
+        Some(manifest) => manifest.create_array_variable(request.array.as_ref())?,
+        None => None,
+    };
     let definition = TaskDefinition {
         program,
-        variables: [activation_variables, request.variables.clone()].concat(),
+        variables: [activation_variables, request.variables.clone(), Vec::from_iter(array_variable)].concat(),
         inputs,
         environment,
         limits: request.limits,
@@ -144,6 +152,7 @@ pub(crate) async fn prepare_job(
         spec.add_inputs(pins);
     }
     spec.definition.validate()?;
+    spec.validate_task_directories()?;
     Ok(PreparedJob {
         spec,
         has_current_bytecode: builder.has_current_bytecode,

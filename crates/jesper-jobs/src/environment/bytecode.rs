@@ -27,6 +27,15 @@ pub(super) fn has_current_bytecode(directory: &Path) -> bool {
     caches.peek().is_some() && caches.all(|cache| cache.recorded_time == cache.source.mtime() as u32)
 }
 
+/// Returns whether `path` is a stale cache that would become valid because the archive gives its source a fixed time.
+/// That happens to a tree that was unpacked from such an archive, run and then edited.
+pub(super) fn is_revived_by_packing(path: &Path) -> bool {
+    read_cache_with(path.into(), Path::metadata).is_some_and(|cache| {
+        u64::from(cache.recorded_time) == tar::DETERMINISTIC_TIMESTAMP
+            && cache.recorded_time != cache.source.mtime() as u32
+    })
+}
+
 /// Makes the caches in the unpacked `directory` valid again. A source that the submission has rewritten has another time.
 pub(crate) fn restore_bytecode(directory: &Path) -> io::Result<()> {
     for cache in
@@ -47,11 +56,15 @@ fn list_caches(directory: &Path) -> impl Iterator<Item = CacheFile> {
     entries.filter(|entry| entry.file_type().is_file()).filter_map(|entry| read_cache(entry.into_path()))
 }
 
-/// `path` is `__pycache__/MODULE.TAG.pyc`, next to `MODULE.py`.
 fn read_cache(path: PathBuf) -> Option<CacheFile> {
+    read_cache_with(path, Path::symlink_metadata)
+}
+
+/// `path` is `__pycache__/MODULE.TAG.pyc`, next to `MODULE.py`.
+fn read_cache_with(path: PathBuf, read_metadata: fn(&Path) -> io::Result<Metadata>) -> Option<CacheFile> {
     let cache_directory = path.parent().filter(|parent| parent.ends_with("__pycache__"))?;
     let (module, _) = path.file_name()?.to_str()?.strip_suffix(".pyc")?.split_once('.')?;
-    let source = cache_directory.with_file_name(format!("{module}.py")).symlink_metadata().ok()?;
+    let source = read_metadata(&cache_directory.with_file_name(format!("{module}.py"))).ok()?;
     let mut header = [[0; 4]; 4];
     File::open(&path).ok()?.read_exact_at(header.as_flattened_mut(), 0).ok()?;
     let [_, flags, recorded_time, recorded_size] = header.map(u32::from_le_bytes);

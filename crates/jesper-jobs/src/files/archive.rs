@@ -11,7 +11,7 @@ use std::{
 use jesper_types::{Hash, Key};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncSeekExt};
 
-use super::get_file_key;
+use super::{DigestCheck, get_file_key};
 use crate::{
     archive::{ArchiveEntry, visit_uncompressed_entries},
     dispatch::Output,
@@ -34,27 +34,42 @@ pub(crate) async fn list_archived_files(
     output: &Output,
     directory: &Key,
 ) -> io::Result<Result<Vec<ArchivedFile>, String>> {
-    let source: Box<dyn Read + Send> = match output {
-        Output::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
-        Output::File(entry) => Box::new(io::BufReader::new(File::open(entry.get_path())?)),
-        Output::Discarded => return Err(io::ErrorKind::NotFound.into()),
-    };
-    let directory = directory.clone();
+    let (source, directory) = (open_blocking_reader(output)?, directory.clone());
     match run_blocking(move || parse_archive(source, &directory)).await {
+        Ok(files) => Ok(Ok(files)),
         Err(error) if error.raw_os_error().is_some() => Err(error),
-        result => Ok(result.map_err(|error| format!("the files of /output cannot be saved: {error}"))),
+        Err(error) => {
+            // The worker is at fault only if this node still has the bytes that it returned.
+            let mut source = open_blocking_reader(output)?;
+            run_blocking(move || io::copy(&mut source, &mut io::sink())).await?;
+            Ok(Err(format!("the files of /output cannot be saved: {error}")))
+        }
     }
 }
 
+fn open_blocking_reader(output: &Output) -> io::Result<Box<dyn Read + Send>> {
+    Ok(match output {
+        Output::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
+        Output::File(entry, check) => {
+            Box::new(io::BufReader::new(check.clone().wrap_reader(File::open(entry.get_path())?)))
+        }
+        Output::Discarded => return Err(io::ErrorKind::NotFound.into()),
+    })
+}
+
 impl ArchivedFile {
+    pub fn get_size(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+
     pub async fn open_reader(&self, output: &Output) -> io::Result<Box<dyn AsyncRead + Send + Unpin>> {
         let Range { start, end } = self.bytes;
         Ok(match output {
             Output::Memory(bytes) => Box::new(Cursor::new(bytes.slice(start as usize..end as usize))),
-            Output::File(entry) => {
+            Output::File(entry, _) => {
                 let mut file = tokio::fs::File::open(entry.get_path()).await?;
                 file.seek(SeekFrom::Start(start)).await?;
-                Box::new(file.take(end - start))
+                Box::new(DigestCheck::for_file(self.hash).wrap_reader(file.take(end - start)))
             }
             Output::Discarded => return Err(io::ErrorKind::NotFound.into()),
         })

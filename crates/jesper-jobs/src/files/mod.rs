@@ -4,23 +4,34 @@
 //! task's [`TaskFiles`] record marks the end of that. The archive is then purged.
 
 mod archive;
+mod digest;
+mod order;
+mod predecessors;
+mod writer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt, TryStreamExt, stream};
-use jesper_client::{Address, Client, GetOptions, Metadata, ObjectError, ObjectInfo, PutOptions};
-use jesper_types::{Hash, JobId, Key, KeyError, Operation, encode, wire::Condition};
+use jesper_client::{Address, Client, GetOptions, ObjectError, ObjectInfo};
+use jesper_types::{Hash, JobId, Key, KeyError, Operation, encode};
 
-pub(crate) use self::archive::{ArchivedFile, list_archived_files};
+pub(crate) use self::{
+    archive::{ArchivedFile, list_archived_files},
+    digest::DigestCheck,
+    predecessors::PredecessorFiles,
+    writer::FileWriter,
+};
 use crate::{
     JobError, PinnedFile, Result,
-    dispatch::Output,
     inputs::is_directory,
-    spec::{AcceptancePolicy, JobSpec},
-    store::{JobRecord, JobStore},
+    spec::{AcceptancePolicy, JobSpec, find_nested_paths},
+    store::{JobRecord, JobStore, parse_job_id},
 };
 
 /// The system attribute with the hash of a saved file's contents.
 const HASH_ATTRIBUTE: &str = "job-file-blake3";
+/// The system attribute with the id of the job that wrote a version. Files of release 0.5.0 lack it and the next one.
+const JOB_ATTRIBUTE: &str = "job-id";
+/// The system attribute with the length of that job's output prefix, without its namespace.
+const PREFIX_LENGTH_ATTRIBUTE: &str = "job-prefix-length";
 const MAX_CONCURRENT_FILES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -79,7 +90,26 @@ pub(crate) fn get_file_key(directory: &Key, name: &str) -> Result<Key, KeyError>
     Key::new(directory.namespace(), [directory.name(), name.as_bytes()].concat())
 }
 
+/// Returns whether a key can start with both prefixes.
+pub(crate) fn have_common_keys(first_prefix: &[u8], second_prefix: &[u8]) -> bool {
+    first_prefix.starts_with(second_prefix) || second_prefix.starts_with(first_prefix)
+}
+
 impl JobSpec {
+    /// Fails if two tasks can save one key, or keys with one local path.
+    pub fn validate_task_directories(&self) -> Result<()> {
+        if self.extension.output_prefix.is_none() {
+            return Ok(());
+        }
+        let inputs = self.array.list_indexes().map_while(|index| self.task_inputs.get(index as usize));
+        match find_nested_paths(inputs.map(|input| input.path.as_ref()).collect()) {
+            None => Ok(()),
+            Some([outer, inner]) => Err(JobError::Invalid(format!(
+                "the --each inputs {outer:?} and {inner:?} would share a directory under --output-prefix; rename one"
+            ))),
+        }
+    }
+
     /// Returns the name of the directory of task `index` under the output prefix.
     pub fn get_task_name(&self, index: u32) -> String {
         self.task_inputs.get(index as usize).map_or_else(|| index.to_string(), |input| input.path.clone())
@@ -125,93 +155,19 @@ impl JobStore {
         Ok(JobRecord::Fingerprint(blake3::keyed_hash(hash_key.as_bytes(), &encode(&task))))
     }
 
-    /// Saves `file`, unless its key already has these contents. Later jobs then keep their inputs' versions.
-    ///
-    /// It replaces only a version from before the end of task `index`, so that a stale scheduler overwrites no later
-    /// value. It fails otherwise, also if another scheduler saves the file first.
-    pub async fn save_file(
-        &self,
-        job: JobId,
-        index: u32,
-        file: &ArchivedFile,
-        output: &Output,
-    ) -> Result<SavedFile> {
-        let ArchivedFile { name, key, hash, bytes } = file;
-        let size = bytes.end - bytes.start;
-        let describe_file =
-            |version| SavedFile { name: name.clone(), key: key.clone(), version, size, hash: *hash };
-        let latest_version = match self.client.get_info(self.client.lab(), key).await {
-            Ok(info) if self.has_contents(&info, hash).await? => {
-                return Ok(describe_file(info.header.version));
-            }
-            Ok(info) => info.header.version,
-            Err(ObjectError::Missing { version, .. }) => version,
-            Err(error) => return Err(error.into()),
-        };
-        if latest_version > 0 && self.has_task_ended(job, index).await? {
-            return Err(JobError::Unavailable(format!("task {index} has ended on another node")));
-        }
-        jesper_types::test_hooks::reach_pause_point("before-job-file-put");
-        let options = PutOptions { condition: Condition::Version(latest_version), ..create_options(hash) };
-        let saved = Box::pin(self.client.put_stream(key, file.open_reader(output).await?, options)).await?;
-        Ok(describe_file(saved.header.version))
-    }
-
-    /// Returns whether the files of task `index` are saved, or `job` has left the queue.
-    async fn has_task_ended(&self, job: JobId, index: u32) -> Result<bool> {
-        let (files_key, queue_key) = (JobRecord::Files(job, index).to_key(), JobRecord::Queue(job).to_key());
-        let (files, queue) = tokio::try_join!(self.find_info(&files_key), self.find_info(&queue_key))?;
-        Ok(files.is_some() || queue.is_none())
-    }
-
-    /// Returns `files` with their latest versions, if each of those has the saved contents.
-    pub async fn find_current_files(&self, files: Vec<SavedFile>) -> Result<Option<Vec<SavedFile>>> {
-        let reads = stream::iter(files).map(|file| async move {
-            let version = self.find_version_with_hash(&file.key, &file.hash).await?;
-            Result::<_>::Ok(version.map(|version| SavedFile { version, ..file }))
-        });
-        let files: Vec<_> = reads.buffered(MAX_CONCURRENT_FILES).try_collect().await?;
-        Ok(files.into_iter().collect())
-    }
-
     /// Returns the files of the accepted tasks of `job`, and then those of its skipped ones.
     pub async fn list_task_files(&self, job: JobId) -> Result<[Vec<TaskFiles>; 2]> {
         let read_all = |record: JobRecord| self.read_records(record.get_sibling_range(), u64::MAX);
         Ok(tokio::try_join!(read_all(JobRecord::Files(job, 0)), read_all(JobRecord::Skipped(job, 0)))?.into())
     }
 
-    /// Makes the files of `job` the latest versions of their keys again. An accepted task cannot run twice, so a
-    /// resubmission would otherwise leave another job's files, or none, under the prefix.
-    pub async fn restore_files(&self, job: JobId, spec: &JobSpec) -> Result<()> {
-        let Some(prefix) = &spec.extension.output_prefix else { return Ok(()) };
-        let mut files = Vec::from_iter(
-            self.list_task_files(job).await?.into_iter().flatten().flat_map(|task| task.files),
-        );
-        files.retain(|file| file.key.as_bytes().starts_with(prefix.as_bytes()));
-        stream::iter(files)
-            .map(Ok)
-            .try_for_each_concurrent(MAX_CONCURRENT_FILES, |file| self.restore_file(file))
-            .await
-    }
-
-    async fn restore_file(&self, file: SavedFile) -> Result<()> {
-        if self.find_version_with_hash(&file.key, &file.hash).await?.is_some() {
-            return Ok(());
-        }
-        let options = create_options(&file.hash);
-        let object = self.open_file(&file).await?;
-        Box::pin(async { object.stage_copy(&file.key, &options).await?.commit(options.clone()).await })
-            .await?;
-        Ok(())
-    }
-
     /// Opens the version that the task saved, or the latest one if that has the same contents.
     pub async fn open_file(&self, file: &SavedFile) -> Result<jesper_client::Object> {
-        let version = self.find_version_with_hash(&file.key, &file.hash).await?.or(Some(file.version));
+        let version = self.find_current_version(file).await?.or(Some(file.version));
         let read =
             self.client.get_with(self.client.lab(), &file.key, GetOptions { version, ..Default::default() });
         match read.await {
-            Ok(object) if has_hash(&object.info.metadata, &file.hash) => Ok(object),
+            Ok(object) if has_hash_and_size(&object.info, &file.hash, file.size) => Ok(object),
             Ok(_) | Err(ObjectError::Missing { .. }) => Err(JobError::NotFound(format!(
                 "version {} of {}, which this job saved, has been removed; submit with another --name to compute it again",
                 file.version,
@@ -221,25 +177,24 @@ impl JobStore {
         }
     }
 
-    /// Returns the latest version of `key` if it has the contents with `hash`, and all of its chunks.
-    async fn find_version_with_hash(&self, key: &Key, hash: &Hash) -> Result<Option<u64>> {
-        match self.find_info(key).await? {
-            Some(info) if self.has_contents(&info, hash).await? => Ok(Some(info.header.version)),
+    /// Returns the latest version of the key of `file` if it has the saved contents, and all of its chunks.
+    pub async fn find_current_version(&self, file: &SavedFile) -> Result<Option<u64>> {
+        match self.find_info(&file.key).await? {
+            Some(info) if self.has_contents(&info, &file.hash, file.size).await? => Ok(Some(info.header.version)),
             _ => Ok(None),
         }
     }
 
-    async fn has_contents(&self, info: &ObjectInfo, hash: &Hash) -> Result<bool> {
-        Ok(has_hash(&info.metadata, hash) && !self.client.has_lost_chunk(info).await?)
+    async fn has_contents(&self, info: &ObjectInfo, hash: &Hash, size: u64) -> Result<bool> {
+        Ok(has_hash_and_size(info, hash, size) && !self.client.has_lost_chunk(info).await?)
     }
 }
 
-fn create_options(hash: &Hash) -> PutOptions {
-    let metadata =
-        Metadata { system: [(HASH_ATTRIBUTE.into(), hex::encode(hash))].into(), ..Default::default() };
-    PutOptions { metadata, ..Default::default() }
+/// An append can keep the attributes of the value that it extends.
+pub(crate) fn has_hash_and_size(info: &ObjectInfo, hash: &Hash, size: u64) -> bool {
+    info.size == size && info.metadata.system.get(HASH_ATTRIBUTE) == Some(&hex::encode(hash))
 }
 
-fn has_hash(metadata: &Metadata, hash: &Hash) -> bool {
-    metadata.system.get(HASH_ATTRIBUTE) == Some(&hex::encode(hash))
+fn get_saving_job(info: &ObjectInfo) -> Option<JobId> {
+    parse_job_id(info.metadata.system.get(JOB_ATTRIBUTE)?)
 }

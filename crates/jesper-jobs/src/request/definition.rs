@@ -122,7 +122,18 @@ impl JobDefinition {
     /// except for `--after` and `--labs`.
     /// `warnings` receives a message for each line without an effect.
     pub fn into_request(self, warnings: &mut Vec<String>) -> Result<JobRequest> {
+        let has_array_flag = matches!(self.array, Some((Some(_), _)));
         let (mut request, has_output_limit) = self.build_request(warnings)?;
+        // Only the user who repeats a job can decide to omit some of its tasks.
+        if let Some((manifest, array)) = request.manifest.as_ref().zip(request.array.as_ref())
+            && !has_array_flag
+            && !manifest.has_exact_tasks(array)
+        {
+            return Err(JobError::Invalid(format!(
+                "the job's array is {array}, but its manifest has the tasks {}; pass --array to select the tasks to repeat",
+                manifest.get_array()?
+            )));
+        }
         if request.output_prefix.is_some() && !has_output_limit {
             request.limits.output_bytes = MAX_OUTPUT_BYTES;
         }
@@ -149,7 +160,10 @@ impl JobDefinition {
             )?,
         };
         if let Some(path) = &self.manifest {
-            base.manifest = Some(JobManifest::load(path)?);
+            let mut manifest = JobManifest::load(path)?;
+            let array = self.array.as_ref().and_then(|(array, _)| array.clone());
+            manifest.array = array.into_iter().chain(base.array.clone()).find(|array| manifest.has_exact_tasks(array));
+            base.manifest = Some(manifest);
             // The script's `#SBATCH --dependency` names jobs of the lab that has exported it.
             base.predecessors.clear();
         }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::Scheduler;
 use crate::{
     JobClient, JobError, JobProgress, Result,
-    files::authorize_outputs,
+    files::{PredecessorFiles, authorize_outputs},
     spec::{Deferral, JobSpec},
     store::JobRecord,
 };
@@ -38,6 +38,7 @@ impl Scheduler {
                 .ok_or_else(|| JobError::Unavailable("the pinned inputs are missing".into()))?;
             spec.add_inputs(pins.0);
         }
+        spec.validate_task_directories()?;
         if let Some(prefix) = &spec.extension.output_prefix {
             self.store.client.records().refresh_membership().await?;
             authorize_outputs(&self.store.client, submitter, prefix)?;
@@ -46,7 +47,7 @@ impl Scheduler {
     }
 
     async fn wait_for_predecessors(&self, ids: &[JobId], progress: &Mutex<JobProgress>) -> Result<()> {
-        let (jobs, mut pending_ids) = (JobClient { store: self.store.clone() }, ids.to_vec());
+        let (jobs, mut pending_ids) = (JobClient::new(self.store.client.clone()), ids.to_vec());
         loop {
             let notification = self.job_ended.notified();
             // Each is read, because the failure of any one fails this job.
@@ -84,7 +85,9 @@ impl Scheduler {
             result
                 .map_err(|error| JobError::Denied(format!("the submitter cannot read {source}: {error}")))?;
         }
-        let pins = Box::pin(deferral.selection.pin_inputs(client)).await?;
+        let jobs = JobClient::new(client.clone());
+        let files = Box::pin(PredecessorFiles::load(&jobs, &deferral.predecessors, &deferral.selection)).await?;
+        let pins = Box::pin(deferral.selection.pin_inputs(client, &files)).await?;
         let (task_count, max_task_count) = (pins.array.count_tasks(), spec.array.count_tasks());
         if task_count > max_task_count {
             return Err(JobError::Invalid(format!(

@@ -1,8 +1,6 @@
 //! `jesper job`: submits and inspects the lab's batch jobs.
 
-mod result_directory;
 mod results;
-mod saved_files;
 mod status;
 
 use std::path::PathBuf;
@@ -13,11 +11,8 @@ use jesper_types::JobId;
 
 use crate::{
     context::{Context, block_on},
-    exit::ExitCode,
     rows::ignore_closed_stdout,
 };
-
-const MAX_SHOWN_DIFFERENCES: usize = 20;
 
 #[derive(clap::Args, Debug)]
 pub struct Arguments {
@@ -138,14 +133,11 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
 }
 
 async fn require_equal_outputs(jobs: &JobClient, id: JobId, manifest: &JobManifest) -> Result<()> {
-    let differences = jobs.compare_outputs(id, manifest).await?;
-    if differences.is_empty() {
-        eprintln!("all outputs equal those of the exported job");
-        return Ok(());
+    match jobs.require_equal_outputs(id, manifest).await? {
+        0 => eprintln!("all outputs equal those of the exported job"),
+        omitted_count => eprintln!(
+            "the outputs of the tasks of --array equal those of the exported job; its other {omitted_count} tasks were not repeated"
+        ),
     }
-    let shown = differences[..differences.len().min(MAX_SHOWN_DIFFERENCES)].join("\n");
-    Err(ExitCode::VerificationFailed.with_message(format!(
-        "{} outputs differ from those of the exported job:\n{shown}",
-        differences.len()
-    )))
+    Ok(())
 }

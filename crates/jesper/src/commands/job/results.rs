@@ -1,7 +1,6 @@
 //! `job results` and `job logs`.
 
 use std::{
-    collections::BTreeSet,
     io::{self, Write},
     path::PathBuf,
 };
@@ -9,10 +8,9 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_jobs::{JobClient, TaskArray, TaskResult};
-use jesper_types::{WorkReceipt, test_hooks::reach_pause_point};
 use serde_json::json;
 
-use super::{result_directory::ResultDirectory, saved_files::write_saved_files, status::list_exclusions};
+use super::status::list_exclusions;
 use crate::{
     context::Context,
     output::{convert_stdout_error, escape_control_characters, print_json, print_line},
@@ -34,8 +32,8 @@ pub struct TaskSelection {
 pub struct ResultArguments {
     #[command(flatten)]
     selection: TaskSelection,
-    /// Write each output to DIRECTORY/INDEX.out, and fail if outputs of another job would remain there. For a job with
-    /// --output-prefix, download its files into DIRECTORY
+    /// Write each output to DIRECTORY/INDEX.out, or with --output-prefix each file to DIRECTORY/TASK/FILE. Fail if results
+    /// of another job would remain there
     #[arg(long = "output", short, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
     /// Skip the tasks that have no result, or an unconfirmed one from a lab that returned a wrong output
@@ -49,52 +47,38 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
     for exclusion in list_exclusions(jobs, id).await? {
         eprintln!("{exclusion}");
     }
-    let results = jobs.list_results(id, selection.task.as_ref(), partial).await?;
-    if results.iter().any(|result| result.files.is_some()) {
-        return write_saved_files(jobs, &results, output_directory, context).await;
+    let tasks = selection.task.as_ref();
+    let print_rows = |results: &[TaskResult]| {
+        results.iter().try_for_each(|result| print_json(&describe_result(jobs, result)))
+    };
+    if let Some(directory) = output_directory {
+        let results = jobs.download_results(id, tasks, partial, &directory).await?;
+        return if context.json { print_rows(&results).or_else(ignore_closed_stdout) } else { Ok(()) };
     }
-    let indexes = BTreeSet::from_iter(results.iter().map(|result| result.index));
-    let is_selected = |receipt: &WorkReceipt| indexes.contains(&receipt.result().task.index);
-    let suspect_indexes = BTreeSet::from_iter(jobs.list_suspect_tasks(id).await?.into_values().flatten());
-    let is_suspect = |receipt: &WorkReceipt| suspect_indexes.contains(&receipt.result().task.index);
-    let directory = match output_directory {
-        Some(path) => Some(ResultDirectory::open(path, jobs, id, is_selected, is_suspect).await?),
-        None => None,
-    };
-    // Returns the pieces that go to standard output.
-    let fetch_output = async |(result, receipt): (&TaskResult, &WorkReceipt)| -> Result<_> {
-        let pieces = match &directory {
-            Some(directory) => {
-                directory.stage_output(jobs, receipt).await.map(|()| stream::empty().boxed())?
-            }
-            None if context.json => stream::empty().boxed(),
-            None => jobs.open_output(receipt).await?,
-        };
-        Ok((pieces, describe_result(jobs, result)))
-    };
-    let receipts = results.iter().filter_map(|result| Some((result, result.receipt.as_ref()?)));
-    let mut outputs = stream::iter(receipts).map(&fetch_output).buffered(MAX_CONCURRENT_READS);
-    while let Some((mut pieces, row)) = outputs.try_next().await? {
-        reach_pause_point("after-job-output-fetch");
+    let results = jobs.list_current_results(id, tasks, partial).await?;
+    if context.json {
+        return print_rows(&results);
+    }
+    for file in results.iter().flat_map(|result| result.files.iter().flatten()) {
+        print_line(escape_control_characters(&jobs.get_file_address(file).to_string()))?;
+    }
+    let receipts = results.iter().filter(|result| result.files.is_none()).filter_map(|result| result.receipt.as_ref());
+    let mut outputs = stream::iter(receipts).map(|receipt| jobs.open_output(receipt)).buffered(MAX_CONCURRENT_READS);
+    while let Some(mut pieces) = outputs.try_next().await? {
         while let Some(piece) = pieces.try_next().await? {
             io::stdout().write_all(&piece).map_err(convert_stdout_error)?;
         }
-        if context.json {
-            print_json(&row).or_else(|error| {
-                if directory.is_some() { ignore_closed_stdout(error) } else { Err(error) }
-            })?;
-        }
     }
-    directory.iter().try_for_each(ResultDirectory::commit_outputs)?;
     io::stdout().flush().map_err(convert_stdout_error)
 }
 
 /// Returns the row of `--json`.
-pub fn describe_result(jobs: &JobClient, result: &TaskResult) -> serde_json::Value {
+fn describe_result(jobs: &JobClient, result: &TaskResult) -> serde_json::Value {
     let (receipt, membership) = (result.receipt.as_ref(), jobs.client().records().get_membership());
     let mut row = json!({
         "index": result.index,
         "input": result.input.as_ref().map(ToString::to_string),
+        "input_version": result.input_version,
         "worker": receipt.map(|receipt| membership.get_node_name(&receipt.result().worker)),
         "is_confirmed": receipt.map(|receipt| receipt.acceptance.is_confirmed),
     });

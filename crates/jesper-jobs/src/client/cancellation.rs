@@ -1,0 +1,75 @@
+//! Cancels a job.
+//!
+//! The cancellation is the job's outcome. It and the scheduler's outcome are conditional writes of the same version
+//! of the summary, so only one of them takes effect. A scheduler reads the summary between a task's receipt and its
+//! files, and a cancellation reads the receipts after its write. So it sees each task whose files can be in flight.
+
+use std::time::Instant;
+
+use jesper_types::{JobId, wire::Condition};
+
+use super::{JobClient, OUTAGE_TIMEOUT, POLL_INTERVAL};
+use crate::{
+    JobError, Result,
+    store::{JobOutcome, JobRecord, JobSummary},
+};
+
+impl JobClient {
+    /// Stops the job for good, unless it has ended. Its accepted results stay: the call returns once their files are saved.
+    pub async fn cancel_job(&self, id: JobId) -> Result<()> {
+        loop {
+            let queue = self.store.read_queue_state(id).await?;
+            if !queue.is_queued {
+                return Ok(());
+            }
+            let result = match self.save_cancellation(id, queue.version).await {
+                // At the quota, only a deletion is possible, and the scheduler can save no outcome and no file either.
+                Err(error) if error.is_quota_exceeded() => self.dequeue_job(id, queue.version).await,
+                result => result,
+            };
+            match result {
+                Err(error) if error.is_conflict() => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn save_cancellation(&self, id: JobId, queue_version: u64) -> Result<()> {
+        let summary = self.store.read_record::<JobSummary>(JobRecord::Summary(id)).await?;
+        if let Some((summary, version)) = summary.filter(|(summary, _)| summary.outcome.is_none()) {
+            let summary = JobSummary { outcome: Some(JobOutcome::create_cancellation()), ..summary };
+            self.store.write_record(JobRecord::Summary(id), &summary, Condition::Version(version)).await?;
+        }
+        if !self.store.saves_files(id).await? || self.store.list_unsaved_results(id).await?.is_empty() {
+            return self.dequeue_job(id, queue_version).await;
+        }
+        let stopping_version = self.store.mark_as_stopping(id, queue_version).await?.version;
+        self.notify_schedulers().await;
+        self.wait_for_saves(id, stopping_version).await
+    }
+
+    async fn dequeue_job(&self, id: JobId, queue_version: u64) -> Result<()> {
+        self.client().delete_if(&JobRecord::Queue(id).to_key(), Condition::Version(queue_version)).await?;
+        self.notify_schedulers().await;
+        Ok(())
+    }
+
+    /// Waits until the job's queue record is deleted, or is that of a resubmission.
+    async fn wait_for_saves(&self, id: JobId, stopping_version: u64) -> Result<()> {
+        let started_at = Instant::now();
+        while started_at.elapsed() < OUTAGE_TIMEOUT {
+            let queue = self.store.read_queue_state(id).await?;
+            let is_cancelled = async || {
+                let outcome = self.read_summary(id).await?.outcome;
+                Result::<_>::Ok(outcome.is_some_and(|outcome| outcome.is_cancellation()))
+            };
+            if !queue.is_queued || (queue.version != stopping_version && !is_cancelled().await?) {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Err(JobError::Unavailable(format!(
+            "the job is cancelled, but its scheduler is still saving the files of accepted tasks after {OUTAGE_TIMEOUT:?}"
+        )))
+    }
+}
