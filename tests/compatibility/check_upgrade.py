@@ -1,8 +1,8 @@
 """Checks the upgrade of a stopped pool, and that a pool that is upgraded node by node loses nothing.
 
-Usage: check_upgrade.py OLD_BINARY NEW_BINARY
+Usage: check_upgrade.py OLD_BINARY NEW_BINARY --check CHECK
 
-The two `jesper` binaries must have different wire protocol and data directory versions.
+For `rolling`, the two `jesper` binaries must be of adjacent levels. For the other checks, they must have no level in common.
 """
 
 import argparse
@@ -128,6 +128,45 @@ def check_partial_upgrade(upgrade: Upgrade) -> None:
     upgrade.assert_nothing_lost()
 
 
+def check_rolling_upgrade(upgrade: Upgrade) -> None:
+    old, new = upgrade.old, upgrade.new
+
+    def write_and_read(lab: str, key: str) -> None:
+        for writer, reader in [(old, new), (new, old)]:
+            full_key = f"{key}/{writer.config_name}"
+            assert upgrade.try_put(writer, lab, full_key, random.choice([100, 300_000])), (lab, full_key)
+            value = reader.run_command(f"--timeout 60s get {lab}:data/{full_key}", lab)
+            assert value == upgrade.saved_values[lab, full_key], (lab, full_key)
+
+    def restart_node(workspace: Workspace, node: str, key: str) -> None:
+        old.stop_node(node, random.choice([signal.SIGTERM, signal.SIGKILL]))
+        workspace.run_command(f"dev start --dir pool {node}")
+        with ThreadPoolExecutor(len(LABS)) as executor:
+            list(executor.map(write_and_read, LABS, [key] * len(LABS)))
+
+    nodes = [row["node"] for row in old.read_rows("node list")]
+    random.shuffle(nodes)
+    for node in nodes:
+        restart_node(new, node, f"upgraded/{node}")
+    restart_node(old, nodes[0], "returned")
+    restart_node(new, nodes[0], "upgraded-again")
+
+    level = new.read_rows("status")[0]["active_level"] + 1
+    new.run_command(f"--timeout 60s pool activate {level} -o activation.toml")
+    for lab in LABS[1 : len(LABS) // 2 + 1]:
+        new.run_command("--timeout 60s pool sign activation.toml", lab)
+    assert new.read_rows("status")[0]["active_level"] == level
+    restart_node(new, nodes[1], "activated")
+    upgrade.assert_nothing_lost()
+
+    new.run_command("dev down --dir pool")
+    data_directory = new.get_node_directory(nodes[0]) / "data"
+    files = read_files(data_directory)
+    result = old.try_command(f"dev start --dir pool {nodes[0]}")
+    assert result.returncode != 0 and b"format version" in result.stderr, result
+    assert read_files(data_directory) == files, "the old binary changed an upgraded data directory"
+
+
 def read_files(directory: Path) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
@@ -136,20 +175,24 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary", type=Path)
     parser.add_argument("new_binary", type=Path)
-    parser.add_argument("--check", choices=["stopped", "partial"], help="default: both")
+    parser.add_argument("--check", choices=["stopped", "partial", "rolling"], required=True)
     arguments = parser.parse_args()
     binaries = arguments.old_binary.resolve(), arguments.new_binary.resolve()
     random.seed(get_test_seed(get_test_name(binaries[0])))
     # The nodes are detached, so SIGTERM must unwind to their clean-up.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    if arguments.check in (None, "stopped"):
+    if arguments.check == "stopped":
         print("Upgrade of a stopped pool")
         with start_old_pool(*binaries) as upgrade:
             check_stopped_upgrade(upgrade)
-    if arguments.check in (None, "partial"):
+    if arguments.check == "partial":
         print("Upgrade node by node, while each version replaces the other's replicas")
         with start_old_pool(*binaries, "--limit repair_grace_ms=5s") as upgrade:
             check_partial_upgrade(upgrade)
+    if arguments.check == "rolling":
+        print("Upgrade node by node without a refusal, return of one node, and activation")
+        with start_old_pool(*binaries) as upgrade:
+            check_rolling_upgrade(upgrade)
 
 
 if __name__ == "__main__":

@@ -81,42 +81,42 @@ def run_continuous_load(pool):
 
 def sign_activation(pool, path):
     """The last signature publishes the certificate. Its level check skips a node that misses the timeout."""
-    CommandClient(pool.directory, 0, NEXT_LEVEL).run_command("pool", "activate", 6, "-o", path)
+    CommandClient(pool.directory, 0, NEXT_LEVEL).run_command("pool", "activate", 7, "-o", path)
     for lab in range(1, SPONSOR_COUNT):
         CommandClient(pool.directory, lab, NEXT_LEVEL).run_command("--timeout=60s", "pool", "sign", path)
 
 
 def test_labs_upgrade_in_turn_and_a_node_returns_until_the_activation(start_pool, tmp_path):
     pool, certificate = start_pool(lab_count=LAB_COUNT, split_record_count=40), tmp_path / "activation.toml"
-    with pytest.raises(CommandError, match="this program has level 5"):
-        pool.get_client().run_command("pool", "activate", 6, "-o", certificate)
+    with pytest.raises(CommandError, match="this program has level 6"):
+        pool.get_client().run_command("pool", "activate", 7, "-o", certificate)
 
     with run_continuous_load(pool):
         for lab in range(LAB_COUNT):
             for name in ("n00", "n01"):
                 restart_node(pool, f"{format_lab(lab)}.{name}", NEXT_LEVEL)
-            expected = [[6]] * (lab + 1) + [[5]] * (LAB_COUNT - lab - 1)
+            expected = [[7]] * (lab + 1) + [[6]] * (LAB_COUNT - lab - 1)
             wait_until(f"the levels are {expected}", lambda expected=expected: get_lab_levels(pool) == expected)
             if lab == 1:
-                wait_until("a node of level 5 drops a message", lambda: count_unknown_messages(pool))
+                wait_until("a node of level 6 drops a message", lambda: count_unknown_messages(pool))
 
         restart_node(pool, RETURNING_NODE, {})
-        wait_until("the node has returned to level 5", lambda: get_lab_levels(pool)[3] == [5, 6])
+        wait_until("the node has returned to level 6", lambda: get_lab_levels(pool)[3] == [6, 7])
         pool.wait_for_five_copies()
-        with pytest.raises(CommandError, match=f"lack level 6 and would stop: {RETURNING_NODE};"):
+        with pytest.raises(CommandError, match=f"lack level 7 and would stop: {RETURNING_NODE};"):
             sign_activation(pool, certificate)
-        assert pool.get_status()["active_level"] == 5
+        assert pool.get_status()["active_level"] == 6
 
         CommandClient(pool.directory, 0, NEXT_LEVEL).run_command("pool", "publish", certificate, "--force")
-        wait_until("the node of level 5 has stopped", lambda: RETURNING_NODE not in pool.get_process_ids())
-        with pytest.raises(CommandError, match="the pool has activated level 6, but this program has level 5"):
+        wait_until("the node of level 6 has stopped", lambda: RETURNING_NODE not in pool.get_process_ids())
+        with pytest.raises(CommandError, match="the pool has activated level 7, but this program has level 6"):
             start_node(pool, RETURNING_NODE, {})
         start_node(pool, RETURNING_NODE, NEXT_LEVEL)
-        assert pool.get_status()["active_level"] == 6
+        assert pool.get_status()["active_level"] == 7
 
         stop_node(pool, "lab-00.n00")
         files = read_store_files(pool, "lab-00.n00")
-        with pytest.raises(CommandError, match="the data directory has format version 6"):
+        with pytest.raises(CommandError, match="the data directory has format version 7"):
             start_node(pool, "lab-00.n00", {})
         assert read_store_files(pool, "lab-00.n00") == files
         start_node(pool, "lab-00.n00", NEXT_LEVEL)

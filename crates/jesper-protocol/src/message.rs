@@ -58,6 +58,9 @@ pub enum PeerMessage {
         Vec<(ShardId, u64)>,
     ),
     Distribution(DistributionMessage),
+    /// Precedes the report that answers a probe, and repeats that probe's `sent_at`.
+    ProbeEcho(jesper_types::Timestamp),
+    /// Stays the last variant, because no release sends it.
     NextLevel(test_hooks::NextLevelValue),
 }
 
@@ -110,7 +113,7 @@ pub enum ShardMessage {
     RequestMove(NodeId),
     /// A candidate asks a directory node for the shard's seal, or else for a witness.
     RequestWitness,
-    Witness(Box<Signed<Witness>>, RetirementAges),
+    Witness(Box<Signed<Witness>>),
     /// From a candidate or a member whose disk may be old, with an id that the answer repeats.
     RequestLogState(u64),
     LogState(Box<LogState>),
@@ -119,6 +122,8 @@ pub enum ShardMessage {
     RequestReceiptConfirmation(ReceiptConfirmation),
     /// Repeats the request, if the sender still holds the commit.
     ConfirmReceipt(ReceiptConfirmation),
+    /// Precedes a witness. Without it, the sender counts as having just learned of each retirement.
+    RetirementAges(RetirementAges),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -207,8 +212,6 @@ pub struct LogState {
 pub struct Report {
     /// The sender's wall clock. Every new writer thus knows the clocks of three replicas.
     pub sent_at: jesper_types::Timestamp,
-    /// The `sent_at` of the probe that this report answers.
-    pub probe_sent_at: Option<jesper_types::Timestamp>,
     pub incarnation: u64,
     pub promised_term: Term,
     pub is_disk_full: bool,
@@ -421,6 +424,9 @@ impl PeerMessage {
     pub fn get_level(&self) -> Level {
         match self {
             Self::NextLevel(_) => test_hooks::NextLevelValue::LEVEL,
+            Self::ProbeEcho(_)
+            | Self::Shard(_, ShardMessage::RetirementAges(_))
+            | Self::Gossip(GossipMessage::Seals(_)) => 6,
             _ => MIN_LEVEL,
         }
     }

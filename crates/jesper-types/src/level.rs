@@ -11,10 +11,10 @@ use crate::test_hooks::is_next_level_enabled;
 pub type Level = u16;
 
 /// The level of this release.
-pub const RELEASE_LEVEL: Level = 5;
+pub const RELEASE_LEVEL: Level = 6;
 /// The lowest level of a process with which this release works.
 pub const MIN_LEVEL: Level = 5;
-/// A pool has this level until its sponsors activate a higher one. No release may change it.
+/// The level of a pool config or a store that states none. No release may change it.
 pub const FOUNDING_LEVEL: Level = 5;
 
 /// Returns the highest level of this process. Only a test can make it differ from [`RELEASE_LEVEL`].

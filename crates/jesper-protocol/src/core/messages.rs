@@ -62,6 +62,11 @@ impl Core {
                 self.review_assigned_groups();
             }
             PeerMessage::DiskStalled => context.peers.disk_stalls.record_notice(from, context.now),
+            PeerMessage::ProbeEcho(sent_at) => {
+                if let Some(round_trip) = context.get_wall_time().checked_sub(sent_at) {
+                    context.peers.pacing.record_round_trip(from, round_trip, context.now);
+                }
+            }
             PeerMessage::Lease(message) => context.handle_lease_message(from, message),
             PeerMessage::RepairScan(message) => {
                 self.damaged_store.handle_message(context, &self.gossip, from, message)

@@ -170,8 +170,7 @@ impl Gossip {
         if !(context.unannounced_seals.is_empty() && self.changed_sizes.is_empty())
             && context.poll_interval(&mut self.flooded_at, ROUND_INTERVAL_US)
         {
-            let seals = std::mem::take(&mut context.unannounced_seals);
-            self.forward_items(context, Group::Directory, context.me.node, &seals, GossipMessage::Seals);
+            self.announce_seals(context);
             let sizes = std::mem::take(&mut self.changed_sizes);
             self.forward_items(context, Group::Directory, context.me.node, &sizes, GossipMessage::Sizes);
         }

@@ -60,6 +60,18 @@ impl Gossip {
         self.forward_items(context, Group::Lab, from, &accepted, GossipMessage::Successions);
     }
 
+    /// Until level 6 is active, a neighbour may drop an announcement, so it gets the successions themselves.
+    pub(super) fn announce_seals(&mut self, context: &mut Context) {
+        let (seals, me) = (std::mem::take(&mut context.unannounced_seals), context.me.node);
+        if context.membership.get_active_level() >= 6 {
+            return self.forward_items(context, Group::Directory, me, &seals, GossipMessage::Seals);
+        }
+        let successions = Vec::from_iter(
+            seals.iter().filter_map(|[parent, _]| context.shard_registry.get_succession(parent)),
+        );
+        self.forward_items(context, Group::Directory, me, &successions, GossipMessage::Successions);
+    }
+
     /// Asks `from` for those of its new `seals` that this node lacks. A succession is 35 times as large as its announcement,
     /// and a flood would deliver it three times.
     pub(super) fn request_successions(

@@ -28,7 +28,10 @@ struct Network {
 
 impl Network {
     fn new(node_counts: &[usize]) -> Self {
-        let pool = GeneratedPool::new(1, node_counts, PoolSettings::default());
+        Self::from_pool(GeneratedPool::new(1, node_counts, PoolSettings::default()))
+    }
+
+    fn from_pool(pool: GeneratedPool) -> Self {
         let mut network = Self {
             pool,
             nodes: BTreeMap::new(),
@@ -365,6 +368,24 @@ fn directory_nodes_receive_a_succession_less_than_twice_on_average() {
     network.run_for(3 * SECOND);
     assert_eq!(network.count_nodes(|_, context| context.shard_registry.count_shards(&owner) == 2), 60);
     assert!(network.succession_count < 2 * 60, "{} copies", network.succession_count);
+}
+
+#[test]
+fn directory_nodes_forward_whole_successions_until_level_6_is_active() {
+    let mut network = Network::from_pool(GeneratedPool::new(1, &[1; 8], PoolSettings::default()).at_level(5));
+    let split = network.create_split(&network.get_first_descriptor(), 1, 100);
+    network.run_for(SECOND);
+    network.inject_message(GossipMessage::Successions(vec![split]));
+    let (gossip, context) = network.nodes.get_mut(&network.pool.labs[0].get_node(0)).unwrap();
+    gossip.handle_tick(context);
+    let levels = context.outbox.outputs.iter().filter_map(|output| match output {
+        Output::Send(
+            _,
+            message @ PeerMessage::Gossip(GossipMessage::Seals(_) | GossipMessage::Successions(_)),
+        ) => Some(message.get_level()),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(levels), [5].into());
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::{
     MILLISECOND, SECOND,
     context::Context,
     gossip::Gossip,
-    message::{Report, ShardMessage},
+    message::{PeerMessage, Report, ShardMessage},
     request_pacing::PacedRequest,
 };
 
@@ -77,10 +77,10 @@ impl LocalShard {
         from: NodeId,
         probe: Arc<Report>,
     ) {
-        let probe_sent_at = Some(probe.sent_at);
+        let echo = PeerMessage::ProbeEcho(probe.sent_at);
         self.handle_report(context, gossip, from, probe);
-        let report = Report { probe_sent_at, ..Arc::unwrap_or_clone(self.build_report(context)) };
-        self.send_message(context, from, ShardMessage::Report(report.into()));
+        context.send_message(from, echo);
+        self.send_report(context, from);
     }
 
     pub(super) fn send_probe(&self, context: &mut Context, to: NodeId) {
@@ -135,11 +135,6 @@ impl LocalShard {
             return;
         }
         context.add_clock_sample(from, report.sent_at);
-        if let Some(round_trip) =
-            report.probe_sent_at.and_then(|time| context.get_wall_time().checked_sub(time))
-        {
-            context.peers.pacing.record_round_trip(from, round_trip, context.now);
-        }
         if from.lab == self.descriptor().owner {
             self.list_reachable_writers(context)
                 .into_iter()
@@ -310,7 +305,6 @@ impl LocalShard {
             .filter(|(counter, _)| last_head.is_some_and(|head| head.counter == *counter));
         Arc::new(Report {
             sent_at: context.get_wall_time(),
-            probe_sent_at: None,
             incarnation: context.me.incarnation,
             promised_term: self.promise_state.term(),
             is_forked: self.find_stopping_fork(context).is_some(),

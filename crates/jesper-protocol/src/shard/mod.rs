@@ -220,7 +220,8 @@ impl LocalShard {
             ShardMessage::RequestTakeover(request) if is_from_owner && self.is_owner(context) => {
                 self.handle_takeover_request(context, from, request)
             }
-            ShardMessage::Witness(witness, ages) => self.handle_witness(context, from, *witness, ages),
+            ShardMessage::RetirementAges(ages) => self.handle_retirement_ages(from, ages),
+            ShardMessage::Witness(witness) => self.handle_witness(context, from, *witness),
             ShardMessage::RequestMove(node) => self.handle_move_request(context, from, node),
             ShardMessage::RequestLogState(request_id) => self.send_log_state(context, from, request_id),
             ShardMessage::LogState(state) => self.handle_log_state(context, gossip, from, *state),

@@ -125,7 +125,8 @@ pub(crate) fn send_witness(context: &mut Context, to: NodeId, shard: &Shard) {
     let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.get_wall_time() };
     let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
     let ages = context.get_retirement_ages(&shard.descriptor);
-    context.send_shard_message(to, shard.id, ShardMessage::Witness(witness, ages));
+    context.send_shard_message(to, shard.id, ShardMessage::RetirementAges(ages));
+    context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
 }
 
 impl LocalShard {
@@ -137,18 +138,18 @@ impl LocalShard {
         WitnessSearch::new(context, &self.shard, election, self.may_have_lost_values(context))
     }
 
-    pub(super) fn handle_witness(
-        &mut self,
-        context: &Context,
-        from: NodeId,
-        witness: Signed<Witness>,
-        ages: RetirementAges,
-    ) {
+    pub(super) fn handle_retirement_ages(&mut self, from: NodeId, ages: RetirementAges) {
+        if let Some(election) = self.role.as_candidate_mut() {
+            election.set_retirement_ages(from, ages);
+        }
+    }
+
+    pub(super) fn handle_witness(&mut self, context: &Context, from: NodeId, witness: Signed<Witness>) {
         if let Some(election) = self.role.as_candidate_mut()
             && (witness.node, witness.shard) == (from, self.shard.id)
             && context.verifier.verify(&from.key, &witness).is_ok()
         {
-            election.add_witness(witness, ages);
+            election.add_witness(witness);
         }
     }
 }

@@ -114,7 +114,7 @@ impl Generator<'_> {
                     signature: self.sign_payload(plan).signature,
                 };
             }
-            ShardMessage::Witness(witness, _) => {
+            ShardMessage::Witness(witness) => {
                 let (node, shard) = (self.get_member().node, self.shard.id);
                 let payload = Witness { node, shard, ..self.generate_value() };
                 **witness = self.sign_payload(payload);

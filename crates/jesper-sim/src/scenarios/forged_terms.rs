@@ -228,7 +228,7 @@ fn collect_witnesses(
     let witnesses = Rc::new(RefCell::new(BTreeMap::new()));
     let captured = witnesses.clone();
     simulation.network.diversion = Some(Box::new(move |packet| match &packet.payload {
-        Payload::Peer(PeerMessage::Shard(_, ShardMessage::Witness(witness, _))) => {
+        Payload::Peer(PeerMessage::Shard(_, ShardMessage::Witness(witness))) => {
             captured.borrow_mut().insert(witness.node.lab, Signed::clone(witness));
             true
         }

@@ -13,13 +13,15 @@ use super::{
     Admission, ConfigError, FileMode, FounderSites, LabSites, Limits, MembershipError, NodeList, SiteCaps,
     TierTable, compute_default_weight_cap, write_toml,
 };
-use crate::{PoolId, REPLICA_COUNT, ReplicaGroupId, hash_object};
+use crate::{FOUNDING_LEVEL, Level, PoolId, REPLICA_COUNT, ReplicaGroupId, hash_object};
 
 /// A shard needs its owner and five other labs.
 pub const MIN_LAB_COUNT: usize = REPLICA_COUNT + 1;
 
-/// The version of a pool config with sites. One without sites has version 1.
+/// The version of a pool config of level 5 with sites. One without sites has version 1.
 const SITES_FORMAT_VERSION: u8 = 2;
+/// The version of a pool that is founded at level 6.
+const LEVEL_6_FORMAT_VERSION: u8 = 3;
 
 /// The choices that the founders make.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -55,19 +57,34 @@ impl PoolConfig {
     ) -> Result<Self, MembershipError> {
         let relaxed_caps =
             SiteCaps::from_labs(labs.iter().map(|list| settings.create_candidate(list, &lab_sites)));
-        Self::from_founders(labs, FounderSites { labs: lab_sites, relaxed_caps }, settings)
+        Self::from_founders(labs, FounderSites { labs: lab_sites, relaxed_caps }, settings, 6)
+    }
+
+    /// Returns the level that is active until the sponsors activate a higher one. The pool id covers it.
+    pub fn get_founding_level(&self) -> Level {
+        if self.format_version == LEVEL_6_FORMAT_VERSION { 6 } else { FOUNDING_LEVEL }
+    }
+
+    /// Returns the pool that the same founders would have founded at `level`, which is 5 or 6.
+    pub(super) fn found_again_at_level(&self, level: Level) -> Result<Self, MembershipError> {
+        let labs = self.founders.iter().map(|founder| founder.lab.clone()).collect();
+        Self::from_founders(labs, self.sites.clone(), self.settings.clone(), level)
     }
 
     fn from_founders(
         mut labs: Vec<NodeList>,
         sites: FounderSites,
         settings: PoolSettings,
+        level: Level,
     ) -> Result<Self, MembershipError> {
         labs.sort_by(|first, second| first.name.cmp(&second.name));
         validate_founders(&labs)?;
         sites.validate(&labs)?;
         settings.validate(labs.len())?;
-        let (format_version, id) = if sites.is_empty() {
+        let (format_version, id) = if level > FOUNDING_LEVEL {
+            let contents = (level, &settings, &labs, &sites);
+            (LEVEL_6_FORMAT_VERSION, PoolId(hash_object("jesper.pool-at-level", &contents)))
+        } else if sites.is_empty() {
             (1, PoolId(hash_object("jesper.pool", &(&settings, &labs))))
         } else {
             (SITES_FORMAT_VERSION, PoolId(hash_object("jesper.pool-with-sites", &(&settings, &labs, &sites))))
@@ -99,15 +116,15 @@ impl PoolConfig {
 
     pub(super) fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
         let config: Self = parse_toml(text, path)?;
-        if !(1..=SITES_FORMAT_VERSION).contains(&config.format_version) {
+        if !(1..=LEVEL_6_FORMAT_VERSION).contains(&config.format_version) {
             let reason = format!(
-                "format_version is {}, but this build reads versions 1 to {SITES_FORMAT_VERSION}",
+                "format_version is {}, but this build reads versions 1 to {LEVEL_6_FORMAT_VERSION}",
                 config.format_version
             );
             return Err(ConfigError::new_invalid(path, reason));
         }
-        let labs = config.founders.iter().map(|founder| founder.lab.clone()).collect();
-        if Self::from_founders(labs, config.sites.clone(), config.settings.clone())
+        if config
+            .found_again_at_level(config.get_founding_level())
             .map_err(|error| ConfigError::new_invalid(path, error))?
             != config
         {

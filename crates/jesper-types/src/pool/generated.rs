@@ -6,7 +6,7 @@ use super::{
     DEFAULT_NODE_WEIGHT, Membership, MembershipUpdate, NodeEntry, NodeList, NodeState, PoolConfig,
     PoolSettings, Principal, Scope, UserEntry,
 };
-use crate::{LabId, NodeId, PoolId, SecretKey, ShardId, Signed, Witness, hash_object};
+use crate::{LabId, Level, NodeId, PoolId, SecretKey, ShardId, Signed, Witness, hash_object};
 
 #[derive(Clone, Debug)]
 pub struct GeneratedPool {
@@ -53,6 +53,12 @@ impl GeneratedPool {
         let config =
             PoolConfig::found(lists, lab_sites.collect(), settings).expect("labs and settings are valid");
         Self { membership: Membership::new(&config), config, labs }
+    }
+
+    /// Returns the pool of the same labs that is founded at `level`. It has another id.
+    pub fn at_level(self, level: Level) -> Self {
+        let config = self.config.found_again_at_level(level).expect("labs and settings are valid");
+        Self { membership: Membership::new(&config), config, labs: self.labs }
     }
 
     /// Returns a witness of `shard` from each lab but the first.

@@ -8,8 +8,7 @@ use super::{
     PoolConfig, SiteCaps, SponsorCertificate, TierTable, placement::Candidate, write_file,
 };
 use crate::{
-    Descriptor, FOUNDING_LEVEL, FileFormat, Incarnation, LabId, Level, Member, NodeId, PoolId, Signed,
-    Verifier, decode,
+    Descriptor, FileFormat, Incarnation, LabId, Level, Member, NodeId, PoolId, Signed, Verifier, decode,
 };
 
 /// Version 1 has no header.
@@ -19,6 +18,7 @@ const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", versio
 pub struct Membership {
     pool_id: PoolId,
     founding_limits: Limits,
+    founding_level: Level,
     settings: Arc<Amendment>,
     /// The certificate of `settings`, unless they are those of the founding.
     pub(super) amendment: Option<Arc<SponsorCertificate>>,
@@ -40,6 +40,7 @@ impl Membership {
         let mut membership = Self {
             pool_id: config.id,
             founding_limits: config.settings.limits.clone(),
+            founding_level: config.get_founding_level(),
             settings: Arc::new(Amendment {
                 number: 0,
                 limits: config.settings.limits.clone(),
@@ -108,7 +109,7 @@ impl Membership {
     pub fn get_active_level(&self) -> Level {
         match self.activation.as_ref().map(|certificate| &certificate.decision) {
             Some(Decision::Activate(level)) => *level,
-            _ => FOUNDING_LEVEL,
+            _ => self.founding_level,
         }
     }
 

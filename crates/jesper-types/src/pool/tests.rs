@@ -142,23 +142,35 @@ fn amendments_converge_in_any_order_and_keep_the_lease_period() {
 }
 
 #[test]
+fn pool_id_covers_the_founding_level() {
+    let (pool, _) = create_pool();
+    let earlier = pool.clone().at_level(5);
+    assert_eq!([&earlier, &pool].map(|pool| pool.membership.get_active_level()), [5, 6]);
+    let parse =
+        |config: &PoolConfig| PoolConfig::parse(&toml::to_string(config).unwrap(), "pool.toml".as_ref());
+    assert_eq!(parse(&earlier.config).unwrap(), earlier.config);
+    assert_eq!(parse(&pool.config).unwrap(), pool.config);
+    assert!(parse(&PoolConfig { id: pool.config.id, ..earlier.config }).is_err());
+}
+
+#[test]
 fn activations_need_the_sponsors_and_merge_by_maximum() {
     let (pool, verifier) = create_pool();
     let create_activation =
         |level, sponsor_count| create_update(sign_decision(&pool, &Decision::Activate(level), sponsor_count));
     let [mut first, mut second] = [(); 2].map(|()| pool.membership.clone());
     assert!(matches!(
-        first.apply_update(&create_activation(6, 3), &verifier),
+        first.apply_update(&create_activation(7, 3), &verifier),
         Err(MembershipError::MissingSponsors { .. })
     ));
-    assert_eq!(first.apply_update(&create_activation(5, 4), &verifier), Ok(false));
-    assert_eq!(first.apply_update(&create_activation(6, 4), &verifier), Ok(true));
-    second.apply_updates(&[create_activation(7, 4), create_activation(6, 4)], &verifier).unwrap();
-    assert_eq!([&pool.membership, &first, &second].map(Membership::get_active_level), [5, 6, 7]);
+    assert_eq!(first.apply_update(&create_activation(6, 4), &verifier), Ok(false));
+    assert_eq!(first.apply_update(&create_activation(7, 4), &verifier), Ok(true));
+    second.apply_updates(&[create_activation(8, 4), create_activation(7, 4)], &verifier).unwrap();
+    assert_eq!([&pool.membership, &first, &second].map(Membership::get_active_level), [6, 7, 8]);
 
     assert_eq!(first.list_missing_updates(&second.compute_digest()), []);
     first.apply_updates(&second.list_missing_updates(&first.compute_digest()), &verifier).unwrap();
-    assert_eq!((first.get_active_level(), first.compute_digest()), (7, second.compute_digest()));
+    assert_eq!((first.get_active_level(), first.compute_digest()), (8, second.compute_digest()));
     assert_eq!(first.count_certificates(), 0, "an activation must void no reservation");
 }
 

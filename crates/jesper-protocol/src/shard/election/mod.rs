@@ -121,11 +121,14 @@ impl Election {
     }
 
     pub fn get_retirement_ages(&self, witness: &Witness) -> RetirementAges {
-        self.retirement_ages[&witness.node]
+        self.retirement_ages.get(&witness.node).copied().unwrap_or_default()
     }
 
-    pub fn add_witness(&mut self, witness: Signed<Witness>, ages: RetirementAges) {
-        self.retirement_ages.insert(witness.node, ages);
+    pub fn set_retirement_ages(&mut self, node: NodeId, ages: RetirementAges) {
+        self.retirement_ages.insert(node, ages);
+    }
+
+    pub fn add_witness(&mut self, witness: Signed<Witness>) {
         self.witnesses.insert(witness.node, witness);
     }
 
