@@ -16,6 +16,7 @@ use crate::{
     JobError, Runtime,
     backoff::compute_backoff,
     protocol::{LEASE_DURATION, Lease, LeaseReply, LeaseState, OUTPUT_PAGE_BYTES, ServiceRequest, call_node},
+    revocation::run_with_worker,
     sandbox::{MAX_LOG_BYTES, TaskError},
     spool::{OutputSpool, SpoolEntry},
 };
@@ -115,7 +116,8 @@ pub(crate) async fn run_lease(
         session.is_open = reply.is_ok() || session.started_at.elapsed() >= client.timeout();
         let reply = reply.map_err(|error| LeaseError::NotStarted(error.to_string()))?;
         on_first_reply(&reply);
-        session.wait_for_result(reply.state).await
+        let result = run_with_worker(client, worker, session.wait_for_result(reply.state)).await;
+        result.unwrap_or_else(|| Err(describe_loss("the worker is retired")))
     };
     // With a doubled timeout, one call can outlast the lease. These replies wait behind its page, so none is awaited.
     let extend_lease = async {

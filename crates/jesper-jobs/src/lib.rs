@@ -26,6 +26,7 @@ mod program;
 pub mod protocol;
 mod request;
 mod results;
+mod revocation;
 pub mod sandbox;
 mod scheduler;
 mod service;

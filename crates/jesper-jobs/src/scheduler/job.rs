@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use jesper_types::{JobId, LabId, Signed, WorkResult, wire::Condition};
+use jesper_types::{JobId, LabId, PublicKey, RecordHeader, Signed, WorkResult, wire::Condition};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, task::JoinSet};
 
@@ -30,6 +30,8 @@ pub(super) struct JobRun {
     pub id: JobId,
     pub summary: JobSummary,
     pub spec: JobSpec,
+    /// The keys on whose behalf the job runs.
+    pub submitters: [PublicKey; 2],
     pub workers: WorkerPool,
     /// The outvoted result of each excluded lab that has no record yet.
     pub unsaved_exclusions: Mutex<HashMap<LabId, Signed<WorkResult>>>,
@@ -91,9 +93,9 @@ pub(super) async fn retry_until_success<T, F: Future<Output = Result<T>>>(
     }
 }
 
-/// Returns the job's summary and its version, unless it has an outcome.
-async fn read_open_summary(scheduler: &Scheduler, id: JobId) -> Result<Option<(JobSummary, u64)>> {
-    let summary = scheduler.store.read_record::<JobSummary>(JobRecord::Summary(id)).await?;
+/// Returns the job's summary and its header, unless it has an outcome.
+async fn read_open_summary(scheduler: &Scheduler, id: JobId) -> Result<Option<(JobSummary, RecordHeader)>> {
+    let summary = scheduler.store.read_record_with_header::<JobSummary>(JobRecord::Summary(id)).await?;
     Ok(summary.filter(|(summary, _)| summary.outcome.is_none()))
 }
 
@@ -105,9 +107,10 @@ async fn complete_job(
 ) -> Result<()> {
     let mut loading = Some(activity.start_operation());
     let store = &scheduler.store;
-    let Some((summary, summary_version)) = read_open_summary(scheduler, id).await? else {
+    let Some((summary, summary_header)) = read_open_summary(scheduler, id).await? else {
         return Ok(());
     };
+    let (summary_version, submitter) = (summary_header.version, summary_header.author);
     let Some((spec, spec_header)) = store.read_record_with_header::<JobSpec>(JobRecord::Spec(id)).await?
     else {
         return Ok(());
@@ -122,6 +125,8 @@ async fn complete_job(
         loading = None;
         activity.record_refusal();
     }
+    // A resubmission keeps the specification unless that needs its author's permissions.
+    let submitters = [submitter, if spec.needs_authorization() { spec_header.author } else { submitter }];
     let spec = match Box::pin(scheduler.prepare_spec(id, spec, spec_header.author, progress)).await {
         Err(error) if !error.is_transient() => return save_outcome(Some(error.to_string())).await,
         result => result?,
@@ -160,6 +165,7 @@ async fn complete_job(
         common_hash: spec.hash_common_settings(),
         file_permits: Semaphore::new(MAX_CONCURRENT_FILE_SAVES),
         spec,
+        submitters,
         workers,
         unsaved_exclusions: Mutex::default(),
         disputed_indexes,

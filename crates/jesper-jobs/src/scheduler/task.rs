@@ -20,6 +20,7 @@ use crate::{
     backoff::compute_backoff,
     dispatch::{CallTimeout, LeaseError, LeaseOptions, Output, VerifiedResult, run_lease},
     protocol::{Lease, LeaseReply, LeaseState},
+    revocation::{REVOKED_SUBMITTER_ERROR, run_for_submitters},
     spec::AcceptancePolicy,
     store::JobRecord,
 };
@@ -69,7 +70,7 @@ struct UnconfirmedResults {
     candidates: Vec<VerifiedResult>,
     /// Those that have differed from another one. The task's dispute record is `(submitted_at, disputed)`.
     disputed: Vec<Signed<WorkResult>>,
-    /// Whether the task is in the random share that runs again, or has a dispute record.
+    /// Whether the task is in the random share that runs again, has had a candidate, or has a dispute record.
     is_sampled: bool,
 }
 
@@ -93,7 +94,9 @@ impl Drop for RunningTask<'_> {
 impl JobRun {
     pub(super) async fn run_task(self: Arc<Self>, index: u32) -> Result<(), JobAbort> {
         let task = SubmittedTask { job: self.id, submitted_at: self.summary.submitted_at, index };
-        let result = self.run_attempts(task).await;
+        let client = self.scheduler.store.client.records();
+        let result = run_for_submitters(client, &self.submitters, self.run_attempts(task)).await;
+        let result = result.unwrap_or_else(|| Err(JobAbort(REVOKED_SUBMITTER_ERROR.into())));
         self.scheduler.candidates.set_candidates(task, &[]);
         result
     }
@@ -134,6 +137,10 @@ impl JobRun {
             };
             let (run, start) = self.lease_task(index, placement, &needs_output).await;
             let _operation = self.activity.start_operation();
+            // The result of a worker that was retired during the rerun confirms nothing.
+            let membership = self.scheduler.store.client.records().get_membership();
+            unconfirmed.is_sampled |= !unconfirmed.candidates.is_empty();
+            unconfirmed.candidates.retain(|candidate| !membership.is_retired(&candidate.result.worker));
             let verdict = match (run, &self.spec.policy) {
                 (Run::AlreadyAccepted(accepted), _) => return self.finish_task(&accepted, None).await,
                 (Run::Failed(failure), _) => {
