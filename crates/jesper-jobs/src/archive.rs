@@ -32,7 +32,11 @@ struct GzipMembers(Option<GzDecoder<BufReader<File>>>);
 
 /// Writes an archive that depends only on the names, contents and executable bits in `directory`.
 /// `is_omitted` is called for regular files.
-pub(crate) fn pack_directory(directory: &Path, archive: &File, is_omitted: fn(&Path) -> bool) -> io::Result<()> {
+pub(crate) fn pack_directory(
+    directory: &Path,
+    archive: &File,
+    is_omitted: fn(&Path) -> bool,
+) -> io::Result<()> {
     let mut builder = tar::Builder::new(BufWriter::new(archive));
     builder.mode(tar::HeaderMode::Deterministic);
     builder.follow_symlinks(false);

@@ -457,7 +457,8 @@ impl JobClient {
 
     /// Counts the accepted tasks, but in a job that saves files only those whose files are saved.
     async fn count_finished_results(&self, id: JobId) -> Result<u64> {
-        let receipt_count = self.list_receipts(id).try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?;
+        let receipt_count =
+            self.list_receipts(id).try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?;
         if receipt_count == 0 {
             return Ok(0);
         }

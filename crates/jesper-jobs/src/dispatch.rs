@@ -15,6 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use crate::{
     JobError, Runtime,
     backoff::compute_backoff,
+    files::DigestCheck,
     protocol::{LEASE_DURATION, Lease, LeaseReply, LeaseState, OUTPUT_PAGE_BYTES, ServiceRequest, call_node},
     revocation::run_with_worker,
     sandbox::{MAX_LOG_BYTES, TaskError},
@@ -50,7 +51,8 @@ pub(crate) struct VerifiedResult(DeliveredResult);
 /// An output of more than one page waits on disk, which bounds a scheduler's memory.
 pub(crate) enum Output {
     Memory(Bytes),
-    File(SpoolEntry),
+    /// The file has no checksum of its own, so each read repeats the check of the digest.
+    File(SpoolEntry, DigestCheck),
     /// Only the digest is kept. The run that confirms it supplies the same bytes.
     Discarded,
 }
@@ -168,7 +170,9 @@ impl Output {
     pub async fn open_reader(&self) -> io::Result<Box<dyn AsyncRead + Send + Unpin>> {
         Ok(match self {
             Self::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
-            Self::File(entry) => Box::new(tokio::fs::File::open(entry.get_path()).await?),
+            Self::File(entry, check) => {
+                Box::new(check.clone().wrap_reader(tokio::fs::File::open(entry.get_path()).await?))
+            }
             Self::Discarded => {
                 return Err(io::Error::other("the output of an unconfirmed result is not kept"));
             }
@@ -271,7 +275,10 @@ impl LeaseSession<'_> {
                     created = self.spool.create_file(result.output_size, stall_timeout) => created.map_err(describe_error)?,
                     error = self.renew_until_lost() => return Err(error),
                 };
-                (Box::new(tokio::fs::File::from_std(file)), Output::File(entry))
+                (
+                    Box::new(tokio::fs::File::from_std(file)),
+                    Output::File(entry, DigestCheck::for_output(&self.lease.job, result)),
+                )
             } else {
                 (Box::new(tokio::io::sink()), Output::Discarded)
             };

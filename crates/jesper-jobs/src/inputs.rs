@@ -114,7 +114,11 @@ impl InputSelection {
         Ok(PinnedInputs { array, inputs, task_inputs })
     }
 
-    async fn pin_task_inputs(&self, client: &Client, predecessors: &PredecessorFiles) -> Result<(TaskArray, Vec<PinnedFile>)> {
+    async fn pin_task_inputs(
+        &self,
+        client: &Client,
+        predecessors: &PredecessorFiles,
+    ) -> Result<(TaskArray, Vec<PinnedFile>)> {
         let array = self.array.clone();
         let Some(source) = &self.each else {
             return Ok((array.unwrap_or_else(|| TaskArray::from_last_index(0)), Vec::new()));
@@ -152,7 +156,9 @@ impl InputSelection {
             return self.pin_prefix(client, predecessors, source, "", max_count).await;
         }
         let files = match self.pin_prefix(client, predecessors, source, "/", max_count).await {
-            Err(JobError::NotFound(_)) if !predecessors.has_files_under(source) => self.pin_input(client, predecessors, source).await,
+            Err(JobError::NotFound(_)) if !predecessors.has_files_under(source) => {
+                self.pin_input(client, predecessors, source).await
+            }
             result => result,
         };
         files.map_err(|error| match error {
@@ -163,7 +169,12 @@ impl InputSelection {
         })
     }
 
-    async fn pin_input(&self, client: &Client, predecessors: &PredecessorFiles, source: &ReadAddress) -> Result<Vec<PinnedFile>> {
+    async fn pin_input(
+        &self,
+        client: &Client,
+        predecessors: &PredecessorFiles,
+        source: &ReadAddress,
+    ) -> Result<Vec<PinnedFile>> {
         if is_directory(&source.address.key) {
             return self.pin_prefix(client, predecessors, source, "", MAX_COMMON_INPUTS).await;
         }
@@ -195,7 +206,8 @@ impl InputSelection {
             .try_collect()
             .await?;
         let infos = predecessors.select_versions(client, source, &range, latest).await?;
-        let files = infos.into_iter().map(|info| self.pin_record(source, info)).collect::<Result<Vec<_>>>()?;
+        let files =
+            infos.into_iter().map(|info| self.pin_record(source, info)).collect::<Result<Vec<_>>>()?;
 
         match files.len() as u64 {
             0 => Err(JobError::NotFound(format!("no record starts with {source}{separator}"))),

@@ -66,10 +66,14 @@ impl JobManifest {
     }
 
     /// Returns the variable with which the tasks of `array` see the array of the exported job, if that is another.
-    pub(crate) fn create_array_variable(&self, array: Option<&TaskArray>) -> Result<Option<(String, String)>> {
+    pub(crate) fn create_array_variable(
+        &self,
+        array: Option<&TaskArray>,
+    ) -> Result<Option<(String, String)>> {
         let exported_array = self.get_array()?;
         let is_subset = array.is_some_and(|array| {
-            !self.has_exact_tasks(array) && array.list_indexes().all(|index| self.outputs.contains_key(&index))
+            !self.has_exact_tasks(array)
+                && array.list_indexes().all(|index| self.outputs.contains_key(&index))
         });
         Ok(is_subset.then(|| (ARRAY_VARIABLE.into(), exported_array.to_string())))
     }

@@ -9,7 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Address, Object};
 use jesper_types::{JobId, KeyRange, WorkReceipt};
 
-use crate::{JobClient, JobError, JobState, JobStatus, Result, SavedFile, TaskArray, files::has_hash_and_size};
+use crate::{
+    JobClient, JobError, JobState, JobStatus, Result, SavedFile, TaskArray, files::has_hash_and_size,
+};
 
 const MAX_CONCURRENT_LISTINGS: usize = 64;
 
@@ -113,13 +115,21 @@ impl JobClient {
             TaskResult {
                 index,
                 name: spec.get_task_name(index),
-                input: input.map(|input| Address { owner: membership.get_lab_name(&input.owner), key: input.key.clone() }),
+                input: input.map(|input| Address {
+                    owner: membership.get_lab_name(&input.owner),
+                    key: input.key.clone(),
+                }),
                 input_version: input.map(|input| input.version),
                 receipt: receipts.remove(&index),
                 files,
             }
         }));
-        Ok(JobResults { status, saves_files: spec.extension.output_prefix.is_some(), results, suspect_indexes })
+        Ok(JobResults {
+            status,
+            saves_files: spec.extension.output_prefix.is_some(),
+            results,
+            suspect_indexes,
+        })
     }
 
     pub fn get_file_address(&self, file: &SavedFile) -> Address {
@@ -137,7 +147,8 @@ impl JobResults {
     fn select_results(&self, selection: Option<&TaskArray>, is_partial: bool) -> Result<Vec<TaskResult>> {
         let is_selected = |index| selection.is_none_or(|array| array.contains(index));
         let results = self.results.iter().filter(|result| is_selected(result.index));
-        let results = Vec::from_iter(results.filter(|result| !self.suspect_indexes.contains(&result.index)).cloned());
+        let results =
+            Vec::from_iter(results.filter(|result| !self.suspect_indexes.contains(&result.index)).cloned());
         if !is_partial {
             if let Some(index) = self.suspect_indexes.iter().find(|&&index| is_selected(index)) {
                 return Err(JobError::Unconfirmed(format!(

@@ -220,8 +220,20 @@ impl JobRecord {
 
 /// Returns the ranges of all records that the tasks of `job` produce.
 pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 11] {
-    ["files", "skipped", "inputs", "output", "failure", "log", "exclusion", "confirmation", "dispute", "earlier", "later"]
-        .map(|kind| get_result_range(kind, job))
+    [
+        "files",
+        "skipped",
+        "inputs",
+        "output",
+        "failure",
+        "log",
+        "exclusion",
+        "confirmation",
+        "dispute",
+        "earlier",
+        "later",
+    ]
+    .map(|kind| get_result_range(kind, job))
 }
 
 /// Returns the range of the records of `job` whose keys start with the segment `kind`.
@@ -408,6 +420,10 @@ impl JobStore {
     pub async fn list_labs(&self, record: JobRecord) -> Result<Vec<LabId>> {
         let labs = self.list_siblings(record, |text| text.parse().ok()).await?;
         Ok(labs.into_iter().map(|(lab, _)| lab).collect())
+    }
+
+    pub async fn has_unsaved_results(&self, job: JobId) -> Result<bool> {
+        Ok(self.saves_files(job).await? && !self.list_unsaved_results(job).await?.is_empty())
     }
 
     /// Returns the accepted results of `job` whose files are not saved.

@@ -10,8 +10,8 @@ use jesper_types::{JobId, LabId, encode, wire::Condition};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
-    JobClient, JobError, JobRequest, PinnedArchive, PinnedFile, Program, ProgramSource, Result, Runtime, TaskArray,
-    TaskDefinition, Verification,
+    JobClient, JobError, JobRequest, PinnedArchive, PinnedFile, Program, ProgramSource, Result, Runtime,
+    TaskArray, TaskDefinition, Verification,
     environment::{PreparedEnvironment, prepare_environment},
     fetch_penalized_labs, fetch_tally, fetch_tiers,
     files::{PredecessorFiles, resolve_output_prefix},

@@ -40,7 +40,8 @@ impl JobClient {
             let summary = JobSummary { outcome: Some(JobOutcome::create_cancellation()), ..summary };
             self.store.write_record(JobRecord::Summary(id), &summary, Condition::Version(version)).await?;
         }
-        if !self.store.saves_files(id).await? || self.store.list_unsaved_results(id).await?.is_empty() {
+        jesper_types::test_hooks::reach_pause_point("after-job-cancellation");
+        if !self.store.has_unsaved_results(id).await? {
             return self.dequeue_job(id, queue_version).await;
         }
         let stopping_version = self.store.mark_as_stopping(id, queue_version).await?.version;

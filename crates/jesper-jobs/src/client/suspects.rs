@@ -48,7 +48,8 @@ impl JobClient {
         }
         for tasks in origins.values() {
             for (lab, origin_indexes) in self.store.list_suspect_origins(&tasks[0].1, &excluded_labs).await? {
-                let suspects = tasks.iter().filter(|(_, origin)| origin_indexes.binary_search(&origin.index).is_ok());
+                let suspects =
+                    tasks.iter().filter(|(_, origin)| origin_indexes.binary_search(&origin.index).is_ok());
                 for &(index, _) in suspects {
                     suspect_tasks.entry(lab).or_default().push(index);
                 }

@@ -57,7 +57,9 @@ enum Entry {
 pub(crate) fn prepare_environment(source: &Path) -> io::Result<PreparedEnvironment> {
     let had_current_bytecode = bytecode::has_current_bytecode(source);
     let mut archive = source.is_dir().then(NamedTempFile::new).transpose()?;
-    archive.iter().try_for_each(|archive| pack_directory(source, archive.as_file(), bytecode::is_revived_by_packing))?;
+    archive
+        .iter()
+        .try_for_each(|archive| pack_directory(source, archive.as_file(), bytecode::is_revived_by_packing))?;
     let get_path =
         |archive: &Option<NamedTempFile>| archive.as_ref().map_or(source, |file| file.path()).to_owned();
     let (index, hard_links) = read_index(&get_path(&archive))?;

@@ -155,6 +155,12 @@ impl JobStore {
         Ok(JobRecord::Fingerprint(blake3::keyed_hash(hash_key.as_bytes(), &encode(&task))))
     }
 
+    /// Returns the hash of [`JobRecord::Outvoted`]. Keys are not encrypted, so it does not reveal `common_hash`.
+    pub fn hide_settings_hash(&self, common_hash: blake3::Hash) -> Result<blake3::Hash> {
+        let hash_key = self.get_namespace_key()?.derive_child("job settings", &[]);
+        Ok(blake3::keyed_hash(hash_key.as_bytes(), common_hash.as_bytes()))
+    }
+
     /// Returns the files of the accepted tasks of `job`, and then those of its skipped ones.
     pub async fn list_task_files(&self, job: JobId) -> Result<[Vec<TaskFiles>; 2]> {
         let read_all = |record: JobRecord| self.read_records(record.get_sibling_range(), u64::MAX);
@@ -180,7 +186,9 @@ impl JobStore {
     /// Returns the latest version of the key of `file` if it has the saved contents, and all of its chunks.
     pub async fn find_current_version(&self, file: &SavedFile) -> Result<Option<u64>> {
         match self.find_info(&file.key).await? {
-            Some(info) if self.has_contents(&info, &file.hash, file.size).await? => Ok(Some(info.header.version)),
+            Some(info) if self.has_contents(&info, &file.hash, file.size).await? => {
+                Ok(Some(info.header.version))
+            }
             _ => Ok(None),
         }
     }

@@ -7,8 +7,8 @@ use jesper_client::{Client, ObjectInfo, ReadAddress, format_key};
 use jesper_types::{JobId, Key, KeyRange};
 
 use super::{
-    HASH_ATTRIBUTE, MAX_CONCURRENT_FILES, PREFIX_LENGTH_ATTRIBUTE, SavedFile, get_saving_job, has_hash_and_size,
-    have_common_keys,
+    HASH_ATTRIBUTE, MAX_CONCURRENT_FILES, PREFIX_LENGTH_ATTRIBUTE, SavedFile, get_saving_job,
+    has_hash_and_size, have_common_keys,
 };
 use crate::{JobClient, JobError, Result, inputs::InputSelection, store::JobStore};
 
@@ -108,7 +108,8 @@ impl PredecessorFiles {
             return Ok(());
         }
         // `source` can select another job's own prefix inside that of a predecessor.
-        let prefix_length = info.metadata.system.get(PREFIX_LENGTH_ATTRIBUTE).and_then(|text| text.parse().ok());
+        let prefix_length =
+            info.metadata.system.get(PREFIX_LENGTH_ATTRIBUTE).and_then(|text| text.parse().ok());
         let selected_length = prefix_length.filter(|&length| length <= source.address.key.name().len() + 1);
         let Some((id, _)) = self.prefixes.iter().find(|(_, prefix)| {
             info.key().as_bytes().starts_with(prefix.as_bytes())

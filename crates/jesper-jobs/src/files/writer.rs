@@ -56,8 +56,11 @@ impl<'a> FileWriter<'a> {
         .await?;
         let saves = files.iter().zip(&states).map(|(file, (state, is_kept))| async move {
             let _permit = permits.acquire().await;
-            let version =
-                if *is_kept { state.version } else { Box::pin(self.put_file(index, file, output, state)).await? };
+            let version = if *is_kept {
+                state.version
+            } else {
+                Box::pin(self.put_file(index, file, output, state)).await?
+            };
             let (name, key) = (file.name.clone(), file.key.clone());
             Ok(SavedFile { name, key, version, size: file.get_size(), hash: file.hash })
         });
@@ -135,13 +138,25 @@ impl<'a> FileWriter<'a> {
 
     /// It replaces only a version from before the end of task `index`, so that a stale scheduler overwrites no later
     /// value. It fails otherwise, also if another scheduler saves the file first.
-    async fn put_file(&self, index: u32, file: &ArchivedFile, output: &Output, state: &KeyState) -> Result<u64> {
+    async fn put_file(
+        &self,
+        index: u32,
+        file: &ArchivedFile,
+        output: &Output,
+        state: &KeyState,
+    ) -> Result<u64> {
         if state.version > 0 && self.has_task_ended(index).await? {
             return Err(JobError::Unavailable(format!("task {index} has ended on another node")));
         }
         jesper_types::test_hooks::reach_pause_point("before-job-file-put");
         let options = self.create_options(&file.hash, Condition::Version(state.version));
-        Ok(self.store.client.put_stream(&file.key, file.open_reader(output).await?, options).await?.header.version)
+        Ok(self
+            .store
+            .client
+            .put_stream(&file.key, file.open_reader(output).await?, options)
+            .await?
+            .header
+            .version)
     }
 
     async fn copy_file(&self, file: &SavedFile, condition: Condition) -> Result<u64> {
@@ -152,8 +167,10 @@ impl<'a> FileWriter<'a> {
 
     /// Returns whether the files of task `index` are saved, or the job has left the queue.
     async fn has_task_ended(&self, index: u32) -> Result<bool> {
-        let (files_key, queue_key) = (JobRecord::Files(self.job, index).to_key(), JobRecord::Queue(self.job).to_key());
-        let (files, queue) = tokio::try_join!(self.store.find_info(&files_key), self.store.find_info(&queue_key))?;
+        let (files_key, queue_key) =
+            (JobRecord::Files(self.job, index).to_key(), JobRecord::Queue(self.job).to_key());
+        let (files, queue) =
+            tokio::try_join!(self.store.find_info(&files_key), self.store.find_info(&queue_key))?;
         Ok(files.is_some() || queue.is_none())
     }
 

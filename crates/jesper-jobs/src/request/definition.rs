@@ -162,7 +162,8 @@ impl JobDefinition {
         if let Some(path) = &self.manifest {
             let mut manifest = JobManifest::load(path)?;
             let array = self.array.as_ref().and_then(|(array, _)| array.clone());
-            manifest.array = array.into_iter().chain(base.array.clone()).find(|array| manifest.has_exact_tasks(array));
+            manifest.array =
+                array.into_iter().chain(base.array.clone()).find(|array| manifest.has_exact_tasks(array));
             base.manifest = Some(manifest);
             // The script's `#SBATCH --dependency` names jobs of the lab that has exported it.
             base.predecessors.clear();

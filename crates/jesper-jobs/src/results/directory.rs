@@ -47,7 +47,12 @@ impl ResultDirectory {
                 return Err(create_type_error(entry.path()));
             }
             let is_hidden = entry.file_name().as_encoded_bytes().starts_with(b".");
-            if is_directory && is_hidden && has_task_directories && entry.depth() == 1 && !parents.contains(name) {
+            if is_directory
+                && is_hidden
+                && has_task_directories
+                && entry.depth() == 1
+                && !parents.contains(name)
+            {
                 entries.skip_current_dir();
             } else if !is_directory && !names.contains(name) && (entry.depth() > 1 || is_output_name(name)) {
                 remaining_names.push(name.to_owned());
@@ -131,7 +136,9 @@ fn is_output_name(name: &Path) -> bool {
 }
 
 /// Returns the directories that hold `names`, each before its subdirectories.
-fn list_parents<'a, P: AsRef<Path> + ?Sized + 'a>(names: impl IntoIterator<Item = &'a P>) -> BTreeSet<&'a Path> {
+fn list_parents<'a, P: AsRef<Path> + ?Sized + 'a>(
+    names: impl IntoIterator<Item = &'a P>,
+) -> BTreeSet<&'a Path> {
     let ancestors = names.into_iter().flat_map(|name| name.as_ref().ancestors().skip(1));
     ancestors.filter(|parent| !parent.as_os_str().is_empty()).collect()
 }

@@ -107,7 +107,9 @@ impl JobClient {
             file.write_all(&piece).map_err(describe_error)?;
         }
         let replaced_path = destination.clone();
-        run_blocking(move || ResultDirectory::close_staged_file(file, &replaced_path)).await.map_err(describe_error)?;
+        run_blocking(move || ResultDirectory::close_staged_file(file, &replaced_path))
+            .await
+            .map_err(describe_error)?;
         reach_pause_point("after-job-output-fetch");
         Ok(())
     }
@@ -127,7 +129,9 @@ impl Source {
             Self::File(file) => DigestCheck::for_file(file.hash),
         };
         path.is_file()
-            && File::open(path).and_then(|file| io::copy(&mut check.wrap_reader(file), &mut io::sink())).is_ok()
+            && File::open(path)
+                .and_then(|file| io::copy(&mut check.wrap_reader(file), &mut io::sink()))
+                .is_ok()
     }
 }
 
@@ -149,9 +153,7 @@ fn collect_sources(results: &[TaskResult]) -> Result<BTreeMap<PathBuf, Source>> 
             pair[0].0
         )));
     }
-    let is_safe = |part| {
-        matches!(part, Component::Normal(name) if !name.as_encoded_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes()))
-    };
+    let is_safe = |part| matches!(part, Component::Normal(name) if !name.as_encoded_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes()));
     if let Some((name, _)) = sources.iter().find(|(name, _)| !name.components().all(is_safe)) {
         return Err(JobError::Invalid(format!("the job's file {name:?} has an unsafe path segment")));
     }

@@ -29,6 +29,7 @@ pub(super) struct JobRun {
     pub scheduler: Arc<Scheduler>,
     pub id: JobId,
     pub summary: JobSummary,
+    pub summary_version: u64,
     pub spec: JobSpec,
     /// The keys on whose behalf the job runs.
     pub submitters: [PublicKey; 2],
@@ -54,6 +55,7 @@ pub(super) async fn run_job(
     scheduler: Arc<Scheduler>,
     id: JobId,
     queue_version: u64,
+    is_stopping: bool,
     progress: Arc<Mutex<JobProgress>>,
     activity: Arc<JobActivity>,
 ) {
@@ -61,9 +63,12 @@ pub(super) async fn run_job(
         let summary = read_open_summary(&scheduler, id).await?;
         summary.map(drop).ok_or_else(|| JobError::Unavailable("the submission is in progress".into()))
     };
-    let _ = tokio::time::timeout(SUMMARY_TIMEOUT, retry_until_success(&progress, require_open_summary)).await;
+    if !is_stopping {
+        let _ =
+            tokio::time::timeout(SUMMARY_TIMEOUT, retry_until_success(&progress, require_open_summary)).await;
+    }
     retry_until_success(&progress, || async {
-        complete_job(&scheduler, id, &progress, &activity).await?;
+        complete_job(&scheduler, id, (queue_version, is_stopping), &progress, &activity).await?;
         Ok(scheduler
             .store
             .client
@@ -73,7 +78,7 @@ pub(super) async fn run_job(
     .await;
     scheduler.reload_queue();
     // The notification makes this node drop the job's future.
-    let jobs = JobClient { store: scheduler.store.clone() };
+    let jobs = JobClient::new(scheduler.store.client.clone());
     tokio::spawn(async move { jobs.notify_schedulers().await });
 }
 
@@ -102,20 +107,37 @@ async fn read_open_summary(scheduler: &Scheduler, id: JobId) -> Result<Option<(J
 async fn complete_job(
     scheduler: &Arc<Scheduler>,
     id: JobId,
+    (queue_version, is_stopping): (u64, bool),
     progress: &Arc<Mutex<JobProgress>>,
     activity: &Arc<JobActivity>,
 ) -> Result<()> {
     let mut loading = Some(activity.start_operation());
     let store = &scheduler.store;
-    let Some((summary, summary_header)) = read_open_summary(scheduler, id).await? else {
-        return Ok(());
-    };
+    let summary = store.read_record_with_header::<JobSummary>(JobRecord::Summary(id)).await?;
+    let Some((summary, summary_header)) = summary else { return Ok(()) };
+    let is_cancelled = summary.outcome.is_some();
+    if let Some(outcome) = &summary.outcome {
+        if !outcome.is_cancellation() || !store.has_unsaved_results(id).await? {
+            return Ok(());
+        }
+        if !is_stopping {
+            // The cancellation may be about to dequeue the job. Only one of both writes succeeds.
+            return match store.mark_as_stopping(id, queue_version).await {
+                Err(error) if error.is_quota_exceeded() => Ok(()),
+                result => result.and(Err(JobError::Unavailable("the job is cancelled".into()))),
+            };
+        }
+    }
     let (summary_version, submitter) = (summary_header.version, summary_header.author);
     let Some((spec, spec_header)) = store.read_record_with_header::<JobSpec>(JobRecord::Spec(id)).await?
     else {
         return Ok(());
     };
     let save_outcome = async |error| {
+        // A cancellation at the quota only deletes the queue record.
+        if is_cancelled || !store.read_queue_state(id).await?.is_queued {
+            return Ok(());
+        }
         let progress = JobProgress { running_count: 0, waiting_reason: None, ..*progress.lock() };
         let summary = JobSummary { outcome: Some(JobOutcome { progress, error }), ..summary.clone() };
         store.write_record(JobRecord::Summary(id), &summary, Condition::Version(summary_version)).await
@@ -161,6 +183,7 @@ async fn complete_job(
         scheduler: scheduler.clone(),
         id,
         summary: summary.clone(),
+        summary_version,
         unsaved_results,
         common_hash: spec.hash_common_settings(),
         file_permits: Semaphore::new(MAX_CONCURRENT_FILE_SAVES),
@@ -172,6 +195,9 @@ async fn complete_job(
         progress: progress.clone(),
         activity: activity.clone(),
     });
+    if is_cancelled {
+        return Box::pin(run.save_remaining_files()).await;
+    }
     if summary.skip_existing {
         finished.extend(store.list_indexes(JobRecord::Skipped(id, 0)).await?);
         let started_indexes = finished.iter().chain(run.unsaved_results.keys()).copied().collect();
@@ -182,8 +208,11 @@ async fn complete_job(
     let _saving = activity.start_operation();
     // An abort stops the tasks that were saving them.
     run.save_exclusions().await;
-    if error.is_none() && run.spec.extension.output_prefix.is_some() {
-        store.purge_range(id, get_result_range("output", id), false).await?;
+    if run.spec.extension.output_prefix.is_some() {
+        match error {
+            None => store.purge_range(id, get_result_range("output", id), false).await?,
+            Some(_) => retry_until_success(progress, || Box::pin(run.save_remaining_files())).await,
+        }
     }
     save_outcome(error).await
 }
@@ -208,13 +237,29 @@ async fn list_accepted_tasks(
             unsaved_results.insert(index, *receipt.result());
         }
     }
+    // The files of an outvoted lab could replace verified ones.
+    if !unsaved_results.is_empty() {
+        let suspect_indexes = JobClient::new(store.client.clone()).list_suspect_indexes(id).await?;
+        indexes.extend(suspect_indexes.into_iter().filter(|index| unsaved_results.remove(index).is_some()));
+    }
     Ok((indexes, unsaved_results))
 }
 
+/// No task runs after it has returned.
 async fn run_tasks(run: &Arc<JobRun>, finished: HashSet<u32>) -> Result<(), JobAbort> {
+    let mut tasks = JoinSet::new();
+    let result = spawn_tasks(run, finished, &mut tasks).await;
+    tasks.shutdown().await;
+    result
+}
+
+async fn spawn_tasks(
+    run: &Arc<JobRun>,
+    finished: HashSet<u32>,
+    tasks: &mut JoinSet<Result<(), JobAbort>>,
+) -> Result<(), JobAbort> {
     let options = run.summary.options;
     let mut pending = run.spec.array.list_indexes().filter(move |index| !finished.contains(index));
-    let mut tasks = JoinSet::new();
     loop {
         let failed_count = run.progress.lock().failed_count;
         if failed_count >= options.max_failures {

@@ -35,7 +35,7 @@ use crate::{
     acceptor::Acceptor,
     protocol::{ServiceRequest, call_node},
     spool::OutputSpool,
-    store::{JobRecord, JobStore},
+    store::JobStore,
     worker::Executor,
 };
 
@@ -148,18 +148,21 @@ impl Scheduler {
     /// Starts and stops jobs to match the queue, which replaces `queue`.
     async fn reconcile_jobs(self: &Arc<Self>, queue: &mut Vec<(JobId, u64)>) -> Result<()> {
         let nodes = self.store.client.records().get_membership().list_directory_nodes(&self.node.lab);
-        let mut current = if nodes.contains(&self.node) {
-            let result = self.store.list_job_ids(JobRecord::Queue).await;
+        let entries = if nodes.contains(&self.node) {
+            let result = self.store.list_queue().await;
             // After an outage of the queue, the current schedulers get one poll interval to read it too.
             if self.has_queue_read_failed.swap(result.is_err(), Ordering::Relaxed) && result.is_ok() {
                 tokio::time::sleep(ACTIVE_POLL_INTERVAL).await;
-                self.store.list_job_ids(JobRecord::Queue).await?
+                self.store.list_queue().await?
             } else {
                 result?
             }
         } else {
             Vec::new()
         };
+        let mut current = Vec::from_iter(entries.iter().map(|entry| (entry.id, entry.version)));
+        let stopping_jobs =
+            Vec::from_iter(entries.iter().filter(|entry| entry.is_stopping).map(|entry| entry.id));
         let previous = std::mem::replace(queue, current.clone());
         self.running_jobs.lock().retain(|&job, running| current.contains(&(job, running.queue_version)));
         // A new queue version is a resubmission, which another scheduler may run.
@@ -172,8 +175,14 @@ impl Scheduler {
             suspension_times.retain(|job, _| current.binary_search_by_key(job, |entry| entry.0).is_ok());
             current.sort_by_key(|(job, _)| suspension_times.get(job).copied());
         }
-        let reconcile =
-            |entry| self.reconcile_job(entry, nodes.clone(), previous.binary_search(&entry).is_err());
+        let reconcile = |entry| {
+            self.reconcile_job(
+                entry,
+                nodes.clone(),
+                previous.binary_search(&entry).is_err(),
+                stopping_jobs.contains(&entry.0),
+            )
+        };
         stream::iter(current).for_each_concurrent(MAX_RUNNING_JOBS, reconcile).await;
         Ok(())
     }
@@ -183,6 +192,7 @@ impl Scheduler {
         (job, queue_version): (JobId, u64),
         mut nodes: Vec<NodeId>,
         is_new: bool,
+        is_stopping: bool,
     ) {
         let compute_rank = |node: &NodeId| hash_object("jesper.scheduler", &(job, node));
         let ranks_higher = |node: &NodeId| compute_rank(node) > compute_rank(&self.node);
@@ -205,7 +215,8 @@ impl Scheduler {
                 .iter()
                 .filter_map(|(&job, running)| Some((running.activity.get_blocked_duration()?, job))),
         );
-        if running_jobs.len() - blocked_jobs.len() >= MAX_RUNNING_JOBS {
+        // A cancellation waits for its stopping job, which runs no task.
+        if !is_stopping && running_jobs.len() - blocked_jobs.len() >= MAX_RUNNING_JOBS {
             return;
         }
         if running_jobs.len() >= MAX_SCHEDULED_JOBS
@@ -216,11 +227,17 @@ impl Scheduler {
             running_jobs.remove(&oldest_job);
             self.suspension_times.lock().insert(oldest_job, Instant::now());
         }
-        if running_jobs.len() < MAX_SCHEDULED_JOBS {
+        if is_stopping || running_jobs.len() < MAX_SCHEDULED_JOBS {
             let (progress, activity) = (Arc::<Mutex<JobProgress>>::default(), Arc::<JobActivity>::default());
-            let (task, handle) =
-                job::run_job(self.clone(), job, queue_version, progress.clone(), activity.clone())
-                    .remote_handle();
+            let (task, handle) = job::run_job(
+                self.clone(),
+                job,
+                queue_version,
+                is_stopping,
+                progress.clone(),
+                activity.clone(),
+            )
+            .remote_handle();
             let store = self.store.clone();
             tokio::spawn(async move {
                 task.await;

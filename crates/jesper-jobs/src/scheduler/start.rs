@@ -86,7 +86,8 @@ impl Scheduler {
                 .map_err(|error| JobError::Denied(format!("the submitter cannot read {source}: {error}")))?;
         }
         let jobs = JobClient::new(client.clone());
-        let files = Box::pin(PredecessorFiles::load(&jobs, &deferral.predecessors, &deferral.selection)).await?;
+        let files =
+            Box::pin(PredecessorFiles::load(&jobs, &deferral.predecessors, &deferral.selection)).await?;
         let pins = Box::pin(deferral.selection.pin_inputs(client, &files)).await?;
         let (task_count, max_task_count) = (pins.array.count_tasks(), spec.array.count_tasks());
         if task_count > max_task_count {

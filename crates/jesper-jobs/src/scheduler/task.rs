@@ -16,7 +16,7 @@ use super::{
     workers::{Health, Placement},
 };
 use crate::{
-    JobProgress, Program, TaskFailure,
+    JobError, JobProgress, Program, Result, TaskFailure,
     backoff::compute_backoff,
     dispatch::{CallTimeout, LeaseError, LeaseOptions, Output, VerifiedResult, run_lease},
     protocol::{Lease, LeaseReply, LeaseState},
@@ -58,9 +58,14 @@ struct FailedRun {
 }
 
 enum Verdict {
-    Accept { run: Box<VerifiedResult>, is_confirmed: bool },
+    Accept {
+        run: Box<VerifiedResult>,
+        is_confirmed: bool,
+    },
     NeedsAnotherLab,
     Reject(FailedRun),
+    /// This node cannot read its copy of the output, or the copy has changed. Neither the task nor the worker is at fault.
+    LostOutput(JobError),
 }
 
 /// The results of one task that no second lab has confirmed.
@@ -123,7 +128,7 @@ impl JobRun {
                 unconfirmed.disputed = results;
             }
         }
-        let (mut attempt_count, mut uncounted_failure_count) = (0, 0);
+        let (mut attempt_count, mut uncounted_failure_count, mut lost_output_count) = (0, 0, 0u32);
         loop {
             let candidate_labs: Vec<_> =
                 unconfirmed.candidates.iter().map(|candidate| candidate.result.worker.lab).collect();
@@ -156,15 +161,26 @@ impl JobRun {
             };
             self.scheduler.candidates.set_candidates(task, &unconfirmed.candidates);
             let verdict = self.reject_invalid_archive(verdict).await;
-            match verdict {
+            match self.save_accepted_output(verdict).await {
                 Verdict::NeedsAnotherLab => {}
                 Verdict::Accept { run, is_confirmed } => {
-                    retry_until_success(&self.progress, || self.scheduler.acceptor.save_output(&run)).await;
                     let outcome = retry_until_success(&self.progress, || {
                         self.scheduler.acceptor.save_receipt(&run, is_confirmed)
                     })
                     .await;
-                    return self.finish_task(outcome.receipt.result(), Some(&run)).await;
+                    return self.finish_task(outcome.receipt.result(), Some(run)).await;
+                }
+                Verdict::LostOutput(error) => {
+                    let reason = format!(
+                        "task {index} runs again, because its output is lost on the scheduler's disk: {error}"
+                    );
+                    tracing::warn!(job = %self.id, "{reason}");
+                    self.progress.lock().waiting_reason = Some(reason);
+                    // The lost output may have ended a dispute.
+                    unconfirmed.is_sampled |=
+                        matches!(self.spec.policy, AcceptancePolicy::Rerun { percent: 1.. });
+                    lost_output_count = lost_output_count.saturating_add(1);
+                    tokio::time::sleep(compute_backoff(lost_output_count)).await;
                 }
                 Verdict::Reject(failure) => {
                     failed_labs.push(failure.worker.lab);
@@ -192,7 +208,11 @@ impl JobRun {
 
     async fn reject_invalid_archive(&self, verdict: Verdict) -> Verdict {
         let Verdict::Accept { run, .. } = &verdict else { return verdict };
-        let Some(cause) = Box::pin(self.find_archive_error(run)).await else { return verdict };
+        let cause = match self.retry_unless_local_io(|| Box::pin(self.find_archive_error(run))).await {
+            Ok(Some(cause)) => cause,
+            Ok(None) => return verdict,
+            Err(error) => return Verdict::LostOutput(error),
+        };
         self.workers.record_run(run.result.worker, true);
         Verdict::Reject(FailedRun {
             worker: run.result.worker,
@@ -202,7 +222,33 @@ impl JobRun {
         })
     }
 
-    async fn finish_task(&self, accepted: &WorkResult, run: Option<&VerifiedResult>) -> Result<(), JobAbort> {
+    async fn save_accepted_output(&self, verdict: Verdict) -> Verdict {
+        let Verdict::Accept { run, .. } = &verdict else { return verdict };
+        match self.retry_unless_local_io(|| self.scheduler.acceptor.save_output(run)).await {
+            Ok(()) => verdict,
+            Err(error) => Verdict::LostOutput(error),
+        }
+    }
+
+    /// Retries `operation`, which reads an output, unless that read fails.
+    pub(super) async fn retry_unless_local_io<T, F: Future<Output = Result<T>>>(
+        &self,
+        operation: impl Fn() -> F,
+    ) -> Result<T> {
+        retry_until_success(&self.progress, || async {
+            match operation().await {
+                Err(error) if !error.is_local_io() => Err(error),
+                result => Ok(result),
+            }
+        })
+        .await
+    }
+
+    async fn finish_task(
+        &self,
+        accepted: &WorkResult,
+        run: Option<Box<VerifiedResult>>,
+    ) -> Result<(), JobAbort> {
         Box::pin(self.save_files(accepted, run)).await?;
         let mut progress = self.progress.lock();
         progress.accepted_count += 1;
@@ -221,14 +267,17 @@ impl JobRun {
     }
 
     fn create_lease(&self, index: u32) -> Lease {
+        let mut definition = self.spec.definition.clone();
+        let exported_array = definition.take_exported_array();
         Lease {
             task_input: self.spec.task_inputs.get(index as usize).cloned(),
             discard_files: self.summary.discard_files,
             saves_files: self.spec.extension.output_prefix.is_some(),
             has_current_bytecode: self.summary.has_current_bytecode,
             resources: self.spec.extension.resources,
-            pinned_array: self.summary.has_open_array.then(|| self.spec.array.clone()),
-            ..Lease::new(self.summary.header.clone(), index, self.spec.definition.clone())
+            pinned_array: exported_array
+                .or_else(|| self.summary.has_open_array.then(|| self.spec.array.clone())),
+            ..Lease::new(self.summary.header.clone(), index, definition)
         }
     }
 
@@ -391,13 +440,14 @@ impl JobRun {
 
     pub(super) async fn save_exclusions(&self) {
         let exclusions = self.unsaved_exclusions.lock().clone();
+        let store = &self.scheduler.store;
         for (lab, result) in exclusions {
-            retry_until_success(&self.progress, || {
-                self.scheduler.store.write_record(
-                    JobRecord::Exclusion(self.id, lab),
-                    &result,
-                    Condition::Always,
-                )
+            retry_until_success(&self.progress, || async {
+                if self.spec.extension.output_prefix.is_some() {
+                    let record = JobRecord::Outvoted(store.hide_settings_hash(self.common_hash)?, lab);
+                    store.write_record(record, &(), Condition::Always).await?;
+                }
+                store.write_record(JobRecord::Exclusion(self.id, lab), &result, Condition::Always).await
             })
             .await;
             self.unsaved_exclusions.lock().remove(&lab);
@@ -425,12 +475,16 @@ impl JobRun {
             JobAbort(format!("the requester's own node cannot run the validator: {error}"))
         })?;
         let _slot = self.scheduler.validator_slots.acquire().await;
-        let execution = retry_until_success(&self.progress, || async {
+        let read_output = async {
             let mut output = Vec::new();
-            run.output.open_reader().await?.read_to_end(&mut output).await?;
-            executor.execute_task(&lease, output.into()).await
-        })
-        .await;
+            run.output.open_reader().await?.read_to_end(&mut output).await.map(|_| Bytes::from(output))
+        };
+        let output = match read_output.await {
+            Ok(output) => output,
+            Err(error) => return Ok(Verdict::LostOutput(error.into())),
+        };
+        let execution =
+            retry_until_success(&self.progress, || executor.execute_task(&lease, output.clone())).await;
         self.workers.record_run(run.result.worker, execution.output.is_err());
         let Err(error) = execution.output else { return Ok(Verdict::Accept { run, is_confirmed: true }) };
         let cause = format!("the validator rejected the output: {error}");

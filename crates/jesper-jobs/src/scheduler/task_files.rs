@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet, hash_map::Entry};
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::ObjectError;
 use jesper_types::{JobId, Key, WorkResult, wire::Condition};
 use tokio::{io::AsyncWriteExt, sync::Mutex};
@@ -10,42 +10,85 @@ use tokio::{io::AsyncWriteExt, sync::Mutex};
 use super::job::{JobAbort, JobRun, retry_until_success};
 use crate::{
     JobClient, JobError, Result,
+    client::SkipOrigin,
     dispatch::{Output, VerifiedResult},
-    files::{ArchivedFile, TaskFiles, list_archived_files},
+    files::{ArchivedFile, DigestCheck, FileWriter, TaskFiles, list_archived_files},
     protocol::LEASE_DURATION,
+    revocation::run_for_submitters,
     store::JobRecord,
 };
 
 const MAX_CONCURRENT_SKIP_CHECKS: usize = 32;
+const MAX_CONCURRENT_REMAINING_SAVES: usize = 16;
 
 impl JobRun {
     /// Returns why the output of `run` cannot be saved as files, if the job has an output prefix.
-    pub(super) async fn find_archive_error(&self, run: &VerifiedResult) -> Option<String> {
-        let prefix = self.spec.extension.output_prefix.as_ref()?;
-        retry_until_success(&self.progress, || self.list_files(prefix, run.result.task.index, &run.output))
-            .await
-            .err()
+    pub(super) async fn find_archive_error(&self, run: &VerifiedResult) -> Result<Option<String>> {
+        let Some(prefix) = &self.spec.extension.output_prefix else { return Ok(None) };
+        Ok(self.list_files(prefix, run.result.task.index, &run.output).await?.err())
     }
 
     /// Saves the files of the `accepted` result, if the job has an output prefix. `run` is this node's own result.
     pub(super) async fn save_files(
         &self,
         accepted: &WorkResult,
-        run: Option<&VerifiedResult>,
+        run: Option<Box<VerifiedResult>>,
     ) -> Result<(), JobAbort> {
         let Some(prefix) = &self.spec.extension.output_prefix else { return Ok(()) };
-        let output =
-            run.filter(|run| run.result.output_digest == accepted.output_digest).map(|run| &run.output);
-        retry_until_success(&self.progress, || Box::pin(self.unpack_output(prefix, accepted, output)))
-            .await?;
-        // After a failure, the end of the job purges it.
-        let _ = self
-            .scheduler
-            .store
-            .client
-            .purge_if(&JobRecord::Output(*accepted).to_key(), Condition::Always)
-            .await;
+        // `run` frees its space in the spool before the stored archive needs some.
+        if let Some(run) = run.filter(|run| run.result.output_digest == accepted.output_digest)
+            && let Ok(result) = self
+                .retry_unless_local_io(|| Box::pin(self.save_archive(prefix, accepted, Some(&run.output))))
+                .await
+        {
+            return result;
+        }
+        retry_until_success(&self.progress, || Box::pin(self.save_archive(prefix, accepted, None))).await
+    }
+
+    /// Finishes the saves that the end of the job has interrupted, so that no task's directory stays half replaced.
+    /// It omits a task whose files are refused. The job's progress then counts only the tasks with files.
+    pub(super) async fn save_remaining_files(&self) -> Result<()> {
+        let Some(prefix) = &self.spec.extension.output_prefix else { return Ok(()) };
+        let store = &self.scheduler.store;
+        let mut results = store.list_unsaved_results(self.id).await?;
+        if !results.is_empty() {
+            let suspect_indexes = JobClient::new(store.client.clone()).list_suspect_indexes(self.id).await?;
+            results.retain(|result| !suspect_indexes.contains(&result.task.index));
+        }
+        let saves =
+            stream::iter(results).for_each_concurrent(MAX_CONCURRENT_REMAINING_SAVES, |result| async move {
+                retry_until_success(&self.progress, || async {
+                    match Box::pin(self.save_archive(prefix, &result, None)).await {
+                        Err(error) if error.is_transient() || error.is_conflict() => Err(error),
+                        _ => Ok(()),
+                    }
+                })
+                .await
+            });
+        run_for_submitters(store.client.records(), &self.submitters, saves).await;
+        let saved_count = store.list_indexes(JobRecord::Files(self.id, 0)).await?.len();
+        self.progress.lock().accepted_count = saved_count as u64;
         Ok(())
+    }
+
+    /// Unpacks `output`, or else the stored archive, and then purges the latter.
+    async fn save_archive(
+        &self,
+        prefix: &Key,
+        accepted: &WorkResult,
+        output: Option<&Output>,
+    ) -> Result<Result<(), JobAbort>> {
+        let result = match self.unpack_output(prefix, accepted, output).await {
+            Err(JobError::Superseded(cause) | JobError::Mismatch(cause)) => Err(JobAbort(cause)),
+            result => result?,
+        };
+        if result.is_ok() {
+            // After a failure, the end of the job purges it.
+            let key = JobRecord::Output(*accepted).to_key();
+            let _ = self.scheduler.store.client.purge_if(&key, Condition::Always).await;
+        }
+        Ok(result)
     }
 
     async fn list_files(
@@ -72,8 +115,16 @@ impl JobRun {
             None => self.download_output(accepted).await?,
         };
         // This read follows the download, because another scheduler writes the record before it purges the archive.
-        if store.find_info(&JobRecord::Files(self.id, index).to_key()).await?.is_some() {
+        let (files_key, summary_key) =
+            (JobRecord::Files(self.id, index).to_key(), JobRecord::Summary(self.id).to_key());
+        let (saved_files, summary) =
+            tokio::try_join!(store.find_info(&files_key), store.find_info(&summary_key))?;
+        if saved_files.is_some() {
             return Ok(Ok(()));
+        }
+        // A cancellation waits only for the files of the receipts that precede it.
+        if summary.is_none_or(|info| info.header.version != self.summary_version) {
+            return Ok(Err(JobAbort("the job has ended, or was submitted again".into())));
         }
         let Some(output) = output.or(stored_output.as_ref()) else {
             return Ok(Err(JobAbort(format!(
@@ -84,11 +135,11 @@ impl JobRun {
             Ok(files) => files,
             Err(cause) => return Ok(Err(JobAbort(cause))),
         };
-        let saves = archived_files.iter().map(|file| async move {
-            let _permit = self.file_permits.acquire().await;
-            Box::pin(store.save_file(self.id, index, file, output)).await
-        });
-        let files = TaskFiles { index, files: try_join_all(saves).await? };
+        let writer = FileWriter::new(store, self.id, prefix);
+        let files = TaskFiles {
+            index,
+            files: writer.save_files(index, &archived_files, output, &self.file_permits).await?,
+        };
         let fingerprint = store.get_fingerprint_record(&self.spec, self.common_hash, index)?;
         store.write_record(fingerprint, &(self.id, index), Condition::Always).await?;
         store.write_record(JobRecord::Files(self.id, index), &files, Condition::Always).await.map(Ok)
@@ -97,9 +148,12 @@ impl JobRun {
     /// Returns `None` if the archive has been purged.
     async fn download_output(&self, result: &WorkResult) -> Result<Option<Output>> {
         let client = &self.scheduler.store.client;
+        let check = DigestCheck::for_output(&self.summary.header, result);
         let mut pieces = match client.get(client.lab(), &JobRecord::Output(*result).to_key()).await {
             Err(ObjectError::Missing { .. }) => return Ok(None),
-            object => object?.stream_all(),
+            object => check
+                .clone()
+                .stream_object(&object?, format!("the stored output of task {}", result.task.index)),
         };
         let (file, entry) = self.scheduler.spool.create_file(result.output_size, LEASE_DURATION).await?;
         let mut file = tokio::fs::File::from_std(file);
@@ -107,15 +161,17 @@ impl JobRun {
             file.write_all(&piece).await?;
         }
         file.flush().await?;
-        Ok(Some(Output::File(entry)))
+        Ok(Some(Output::File(entry, check)))
     }
 
     /// Marks each task outside `started_indexes` as skipped if its files are current, and returns those tasks.
     pub(super) async fn skip_current_tasks(&self, started_indexes: &HashSet<u32>) -> Result<Vec<u32>> {
-        let suspect_indexes = Mutex::default();
+        let Some(prefix) = &self.spec.extension.output_prefix else { return Ok(Vec::new()) };
+        let (suspect_indexes, writer) =
+            (Mutex::default(), FileWriter::new(&self.scheduler.store, self.id, prefix));
         let indexes = self.spec.array.list_indexes().filter(|index| !started_indexes.contains(index));
-        let checks =
-            stream::iter(Vec::from_iter(indexes)).map(|index| self.skip_if_current(index, &suspect_indexes));
+        let checks = stream::iter(Vec::from_iter(indexes))
+            .map(|index| self.skip_if_current(index, &writer, &suspect_indexes));
         checks
             .buffer_unordered(MAX_CONCURRENT_SKIP_CHECKS)
             .try_filter_map(|index| std::future::ready(Ok(index)))
@@ -126,15 +182,21 @@ impl JobRun {
     async fn skip_if_current(
         &self,
         index: u32,
+        writer: &FileWriter<'_>,
         suspect_indexes: &Mutex<HashMap<JobId, BTreeSet<u32>>>,
     ) -> Result<Option<u32>, JobError> {
         let store = &self.scheduler.store;
         let fingerprint = store.get_fingerprint_record(&self.spec, self.common_hash, index)?;
         let Some(((job, earlier_index), _)) = store.read_record(fingerprint).await? else { return Ok(None) };
+        let origin = SkipOrigin {
+            job,
+            index: earlier_index,
+            settings_hash: store.hide_settings_hash(self.common_hash)?,
+        };
         {
             let mut suspect_indexes = suspect_indexes.lock().await;
             if let Entry::Vacant(entry) = suspect_indexes.entry(job) {
-                let suspect_tasks = JobClient { store: store.clone() }.list_suspect_tasks(job).await?;
+                let suspect_tasks = store.list_suspect_origins(&origin, &[]).await?;
                 entry.insert(suspect_tasks.into_values().flatten().collect());
             }
             if suspect_indexes[&job].contains(&earlier_index) {
@@ -146,10 +208,8 @@ impl JobRun {
         else {
             return Ok(None);
         };
-        let Some(files) = store.find_current_files(earlier.files).await? else { return Ok(None) };
-        store
-            .write_record(JobRecord::Skipped(self.id, index), &TaskFiles { index, files }, Condition::Always)
-            .await?;
+        let Some(files) = writer.adopt_files(earlier.files).await? else { return Ok(None) };
+        store.save_skip(self.id, &TaskFiles { index, files }, &origin).await?;
         Ok(Some(index))
     }
 }

@@ -62,8 +62,10 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
     for file in results.iter().flat_map(|result| result.files.iter().flatten()) {
         print_line(escape_control_characters(&jobs.get_file_address(file).to_string()))?;
     }
-    let receipts = results.iter().filter(|result| result.files.is_none()).filter_map(|result| result.receipt.as_ref());
-    let mut outputs = stream::iter(receipts).map(|receipt| jobs.open_output(receipt)).buffered(MAX_CONCURRENT_READS);
+    let receipts =
+        results.iter().filter(|result| result.files.is_none()).filter_map(|result| result.receipt.as_ref());
+    let mut outputs =
+        stream::iter(receipts).map(|receipt| jobs.open_output(receipt)).buffered(MAX_CONCURRENT_READS);
     while let Some(mut pieces) = outputs.try_next().await? {
         while let Some(piece) = pieces.try_next().await? {
             io::stdout().write_all(&piece).map_err(convert_stdout_error)?;
