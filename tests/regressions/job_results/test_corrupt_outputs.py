@@ -2,8 +2,6 @@
 
 import os
 
-import jesper
-
 from regressions.harness.jobs import get_job_status
 from regressions.harness.pipelines import (
     GATE_FLAGS,
@@ -79,20 +77,3 @@ def test_corrupt_spool_file_is_unpacked_after_receipt(is_control):
             corrupt_spool_files(pool)
         pool.run_checked("namespace", "create", "work", "--shared")
         check_result(pool, "0/table")
-
-
-def test_changed_output_record_is_delivered(is_control):
-    with start_job_pool() as pool:
-        submit_job(pool, "table", "echo right", "--wait")
-        client = jesper.Client(str(pool.get_config()))
-        job = client.get_job("table")
-        if not is_control:
-            client.put(job.list_results()[0].stdout_address, b"wrong\n")
-        printed = pool.run_command("job", "results", "table", is_json=False)
-        assert (printed.returncode, printed.stdout) == ((0, "right\n") if is_control else (6, ""))
-        assert pool.run_command("job", "results", "table", "-o", "results").returncode == printed.returncode
-        try:
-            job.download_results(pool.root / "results")
-        except jesper.VerificationError:
-            assert not is_control
-        assert read_files(pool.root / "results") == ({"0.out": "right\n"} if is_control else {})

@@ -127,6 +127,23 @@ fn files_that_cannot_be_saved_fail_the_task_and_leave_no_record() {
 }
 
 #[test]
+fn stored_output_without_its_digest_is_refused() {
+    let pool = start_pool(|_| {});
+    pool.complete_command("echo right", "-J table");
+    let key = Key::new("_jobs", &pool.list_keys("lab-00:_jobs/output/")[0]).unwrap();
+    pool.runtime.block_on(async {
+        let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+        client.put(&key, "wrong\n").await.unwrap();
+    });
+    for command_line in ["job results table", "job results table -o results", "job export table"] {
+        let output = pool.run_line(command_line);
+        assert!(output.stdout.is_empty(), "{command_line}");
+        output.assert_failure(6, "does not match the digest");
+    }
+    assert_eq!(std::fs::read_dir(pool.get_path("results")).unwrap().count(), 0);
+}
+
+#[test]
 fn invalid_requests_are_refused_at_submission() {
     let pool = start_pool(|_| {});
     pool.run_line("namespace create private").assert_success();
