@@ -459,6 +459,8 @@ fn admission_moves_shards_only_to_the_new_lab_and_its_weight_is_capped() {
 #[test]
 fn pool_id_and_placement_match_golden_values() {
     let (pool, _) = create_pool();
+    assert_eq!(hex::encode(&pool.config.id.0[..8]), "b5f8be3a3db62809");
+    let pool = pool.at_level(5);
     let placement_hash = hash_object("test", &place_slots(&pool.membership, &pool.labs[0].id, 1000));
     assert_eq!(
         [&pool.config.id.0, &placement_hash].map(|hash| hex::encode(&hash[..8])),

@@ -112,8 +112,8 @@ fn founder_sites_are_part_of_the_pool_id() {
     for (original, replacement, expected) in [
         ("lab-00 = \"site-0\"", "lab-00 = \"site-1\"", "do not match its pool id"),
         ("site-0 = 3", "site-0 = 0", "do not match its pool id"),
-        ("format_version = 2", "format_version = 1", "do not match its pool id"),
-        ("format_version = 2", "format_version = 3", "reads versions 1 to 2"),
+        ("format_version = 3", "format_version = 2", "do not match its pool id"),
+        ("format_version = 3", "format_version = 4", "reads versions 1 to 3"),
         ("lab-00 = ", "lab-99 = ", "not a founder"),
         ("\"site-0\"", "\"Site 0\"", "site name"),
     ] {
