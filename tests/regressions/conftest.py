@@ -19,12 +19,14 @@ INIT_COMMAND = ["bash", "-c", 'ip link set lo up && "$@"; exit $?', "init"]
 
 def pytest_addoption(parser):
     parser.addoption("--control", action="store_true", help="leave each test's trigger out; every test must then pass")
+    parser.addoption("--quiet-machine", action="store_true", help="also run the tests that need a quiet machine")
     parser.addoption("--repeat", type=int, default=1, help="how often each test runs")
 
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "requires_device(path): the test is skipped without this device")
     config.addinivalue_line("markers", "max_attempts(count): how often the test starts if it misses its trigger")
+    config.addinivalue_line("markers", "needs_quiet_machine: the test measures time or needs a race or a heavy load")
     config.option.runxfail |= config.getoption("--control")
 
 
@@ -44,6 +46,8 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_setup(item):
     if os.geteuid() != 0:
         pytest.skip("creating namespaces and injecting faults needs root")
+    if item.get_closest_marker("needs_quiet_machine") and not item.config.getoption("--quiet-machine"):
+        pytest.skip("it runs only with --quiet-machine")
     for marker in item.iter_markers("requires_device"):
         if not os.path.exists(marker.args[0]):
             pytest.skip(f"{marker.args[0]} does not exist")
