@@ -198,27 +198,11 @@ impl JobService {
     }
 }
 
-/// Version 0.2.0 could unpack directories without write permission.
+/// The directory itself stays, because a full file system may be unable to create it again.
 fn clear_scratch_directory(path: &Path) -> io::Result<()> {
-    let mut pending = vec![path.to_owned()];
-    while let Some(path) = pending.pop() {
-        if path.symlink_metadata()?.is_dir() {
-            fs::set_permissions(&path, fs::Permissions::from_mode(0o700))?;
-            for entry in fs::read_dir(path)? {
-                pending.push(entry?.path());
-            }
-        }
-    }
     if !path.symlink_metadata()?.is_dir() {
         return fs::remove_file(path);
     }
-    // The directory itself stays, because a full file system may be unable to create it again.
-    fs::read_dir(path)?.try_for_each(|entry| {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            fs::remove_dir_all(entry.path())
-        } else {
-            fs::remove_file(entry.path())
-        }
-    })
+    fs::set_permissions(path, fs::Permissions::from_mode(0o700))?;
+    crate::sandbox::tree_removal::clear_directory(path)
 }

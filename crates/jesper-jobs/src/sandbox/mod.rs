@@ -14,6 +14,7 @@ mod scratch;
 mod seccomp;
 mod stacks;
 mod tracer;
+pub(crate) mod tree_removal;
 mod wasi;
 mod wasi_files;
 

@@ -99,6 +99,8 @@ impl NativeSandbox {
                 return Err(format!("{} lies in a system directory that tasks can read", path.display()));
             }
         }
+        set_close_on_exec()
+            .map_err(|error| format!("cannot hide the node's descriptors from tasks: {error}"))?;
         let bubblewrap_path = std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default())
             .map(|directory| directory.join("bwrap"))
             .find(|path| path.is_file())
@@ -243,6 +245,19 @@ impl NativeSandbox {
         command.arg("/usr/bin/nice").args(&invocation.arguments);
         command
     }
+}
+
+/// Marks the descriptors that this process has inherited, which bubblewrap would pass to every task.
+/// Those that the process opens itself already have the mark.
+fn set_close_on_exec() -> std::io::Result<()> {
+    for entry in std::fs::read_dir("/proc/self/fd")? {
+        let descriptor: i32 = entry?.file_name().to_string_lossy().parse().map_err(std::io::Error::other)?;
+        if descriptor > libc::STDERR_FILENO {
+            // SAFETY: the call takes no pointer. It fails only if another thread has closed the descriptor.
+            unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether native tasks see the host's own `path`.

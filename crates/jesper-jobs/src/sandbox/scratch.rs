@@ -4,11 +4,10 @@
 //! measurement, so the free space of the whole file system is polled too.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    process::{Command, Stdio},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -22,6 +21,7 @@ use super::{
     TaskError,
     process_tree::measure_process_tree,
     result_files::{MAX_DEPTH, WORKING_DIRECTORY},
+    tree_removal::clear_directory,
 };
 use crate::{archive::ENTRY_OVERHEAD_BYTES, run_blocking};
 
@@ -33,8 +33,8 @@ const MAX_ENTRIES: u64 = 100_000;
 const FREE_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const USAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const BLOCK_BYTES: u64 = 512;
-/// These programs remove a tree of any depth and with any modes, and follow no link.
-const REMOVAL_SCRIPT: &str = r#"rm -rf -- "$0" || { sleep 1; chmod -R u+rwx -- "$0"; rm -rf -- "$0"; }"#;
+/// The task's processes can still create files just after they were killed.
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Dropping it removes the directory.
 #[derive(Debug)]
@@ -47,6 +47,8 @@ pub struct ScratchDirectory {
 struct Usage {
     byte_count: u64,
     entry_count: u64,
+    /// The files that `byte_count` includes. A file can have several names, descriptors and mappings.
+    inodes: HashSet<u64>,
 }
 
 impl ScratchDirectory {
@@ -110,18 +112,48 @@ impl ScratchDirectory {
         for path in SCRATCH_PATHS {
             usage.add_directory(&Dir::open_ambient_dir(self.get_host_path(path), ambient_authority())?, 1)?;
         }
-        let (device, mut inodes) = (fs::metadata(&self.path)?.dev(), HashSet::new());
+        let (device, pids) =
+            (fs::metadata(&self.path)?.dev(), measure_process_tree(root_pid, max_threads).pids);
         let list_descriptors = |pid| fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        let descriptors =
-            measure_process_tree(root_pid, max_threads).pids.into_iter().flat_map(list_descriptors);
-        let unlinked_files = descriptors
-            .filter_map(|descriptor| fs::metadata(descriptor.path()).ok())
-            .filter(|file| file.dev() == device && file.nlink() == 0 && inodes.insert(file.ino()));
-        Ok(usage.byte_count + unlinked_files.map(|file| file.blocks() * BLOCK_BYTES).sum::<u64>())
+        let descriptors = pids.iter().flat_map(list_descriptors);
+        for file in descriptors.filter_map(|descriptor| fs::metadata(descriptor.path()).ok()) {
+            if file.dev() == device && file.nlink() == 0 {
+                usage.byte_count += usage.count_new_bytes(file.ino(), file.blocks() * BLOCK_BYTES);
+            }
+        }
+        // Only root can read the size of a file that has neither a name nor a descriptor.
+        let mut mapped_lengths = HashMap::<u64, u64>::new();
+        for pid in pids {
+            let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
+            for (inode, length) in String::from_utf8_lossy(&maps).lines().filter_map(parse_unlinked_mapping) {
+                let known_length = mapped_lengths.entry(inode).or_default();
+                *known_length = length.max(*known_length);
+            }
+        }
+        for (inode, length) in mapped_lengths {
+            let byte_count = usage.count_new_bytes(inode, length);
+            usage.byte_count = usage.byte_count.saturating_add(byte_count);
+        }
+        Ok(usage.byte_count)
     }
 }
 
+/// Returns the inode and the end offset of a line of `/proc/PID/maps`, if it maps an unlinked scratch file.
+fn parse_unlinked_mapping(line: &str) -> Option<(u64, u64)> {
+    let mut fields = line.strip_suffix(" (deleted)")?.split_ascii_whitespace();
+    let [range, _, offset, _, inode, path] = [(); 6].map(|()| fields.next().unwrap_or_default());
+    SCRATCH_PATHS.iter().find(|parent| Path::new(path).starts_with(parent))?;
+    let parse_hex = |text| u64::from_str_radix(text, 16).ok();
+    let (start, end) = range.split_once('-')?;
+    Some((inode.parse().ok()?, parse_hex(offset)?.saturating_add(parse_hex(end)? - parse_hex(start)?)))
+}
+
 impl Usage {
+    /// Returns `byte_count` at the first call for `inode`, and 0 afterwards.
+    fn count_new_bytes(&mut self, inode: u64, byte_count: u64) -> u64 {
+        if self.inodes.insert(inode) { byte_count } else { 0 }
+    }
+
     fn add_directory(&mut self, directory: &Dir, depth: usize) -> io::Result<()> {
         if depth > MAX_DEPTH {
             return Err(io::Error::other(format!("directories are nested more than {MAX_DEPTH} deep")));
@@ -135,7 +167,8 @@ impl Usage {
             }
             let result = entry.and_then(|entry| {
                 let metadata = entry.metadata()?;
-                self.byte_count += (metadata.blocks() * BLOCK_BYTES).max(ENTRY_OVERHEAD_BYTES);
+                let byte_count = self.count_new_bytes(metadata.ino(), metadata.blocks() * BLOCK_BYTES);
+                self.byte_count += byte_count.max(ENTRY_OVERHEAD_BYTES);
                 if metadata.is_dir() { self.add_directory(&entry.open_dir()?, depth + 1) } else { Ok(()) }
             });
             // The task can remove or replace an entry at any moment.
@@ -151,10 +184,15 @@ impl Usage {
 
 impl Drop for ScratchDirectory {
     fn drop(&mut self) {
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", REMOVAL_SCRIPT]).arg(&self.path).stdin(Stdio::null()).stderr(Stdio::null());
+        let path = std::mem::take(&mut self.path);
+        let remove_directory = move || clear_directory(&path).and_then(|()| fs::remove_dir(&path));
         // If this fails, the node's next start removes the directory.
-        let _ = std::thread::Builder::new().name("scratch-removal".into()).spawn(move || command.status());
+        let _ = std::thread::Builder::new().name("scratch-removal".into()).spawn(move || {
+            remove_directory().or_else(|_| {
+                std::thread::sleep(REMOVAL_RETRY_DELAY);
+                remove_directory()
+            })
+        });
     }
 }
 

@@ -31,6 +31,11 @@ const ALLOWED_SOCKET_FAMILIES: [i32; 4] = [libc::AF_UNIX, libc::AF_INET, libc::A
 
 /// On x86-64, this bit selects the x32 variant of a system call.
 const X32_SYSCALL_BIT: i64 = 1 << 30;
+const X32_IOCTL: i64 = 514 | X32_SYSCALL_BIT;
+
+const IOCTL_TYPE_MASK: u64 = 0xff00;
+/// The type of every request that reserves disk space or sets an extent size, such as `FS_IOC_RESVSP64`.
+const SPACE_IOCTL_TYPE: u64 = (b'X' as u64) << 8;
 
 /// Returns an unnamed file with the filter in the format of `bwrap --seccomp`.
 pub(super) fn create_filter_file() -> Result<File, Box<dyn Error>> {
@@ -46,12 +51,21 @@ pub(super) fn create_filter_file() -> Result<File, Box<dyn Error>> {
     write_filter(rules, denial)
 }
 
-/// Returns the filter of a task with a scratch directory, where `fallocate` would take disk space faster than the node
+/// Returns the filter of a task with a scratch directory, where a preallocation would take disk space faster than the node
 /// polls it. After this error, `posix_fallocate` writes the blocks instead.
 pub(super) fn create_scratch_filter_file() -> Result<File, Box<dyn Error>> {
-    let rules =
-        [libc::SYS_fallocate, libc::SYS_fallocate | X32_SYSCALL_BIT].map(|number| (number, Vec::new()));
-    write_filter(rules.into(), SeccompAction::Errno(libc::EOPNOTSUPP as u32))
+    let has_type = SeccompCmpOp::MaskedEq(IOCTL_TYPE_MASK);
+    let is_space_request = SeccompRule::new(vec![SeccompCondition::new(
+        1,
+        SeccompCmpArgLen::Dword,
+        has_type,
+        SPACE_IOCTL_TYPE,
+    )?])?;
+    let mut rules = BTreeMap::from(
+        [libc::SYS_fallocate, libc::SYS_fallocate | X32_SYSCALL_BIT].map(|number| (number, Vec::new())),
+    );
+    rules.extend([libc::SYS_ioctl, X32_IOCTL].map(|number| (number, vec![is_space_request.clone()])));
+    write_filter(rules, SeccompAction::Errno(libc::EOPNOTSUPP as u32))
 }
 
 /// Returns a second filter, which stops a task for its tracer whenever it reads a directory or binds a socket,
