@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import time
+import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -75,6 +76,15 @@ class DevPool:
     def get_process_ids(self) -> dict[str, int]:
         return {row["node"]: row["pid"] for row in self.run_dev_command("status") if row["pid"]}
 
+    def read_metric(self, name: str) -> dict[str, int]:
+        """Returns the metric `jesper_NAME` of each node that `jesper dev` runs."""
+        values = {}
+        for row in filter(lambda row: row["pid"], self.run_dev_command("status")):
+            with urllib.request.urlopen(f"http://{row['metrics_address']}/metrics") as response:
+                lines = response.read().decode().splitlines()
+            values[row["node"]] = sum(int(line.split()[1]) for line in lines if line.startswith(f"jesper_{name} "))
+        return values
+
     def signal_nodes(self, number: signal.Signals, *nodes: str) -> None:
         process_ids = self.get_process_ids()
         for node in nodes:
@@ -134,6 +144,18 @@ class DevPool:
                         killed.append(match[1])
             time.sleep(FORK_POLL_SECONDS)
         return killed
+
+    def kill_fork_recipient(self, log_paths: Sequence[Path]) -> str:
+        """Kills the only replica that got a forked head, once the fork has reached a second honest node."""
+
+        def list_recipients() -> list[str]:
+            return re.findall(r'"recipient":"([^"]+)"', "".join(path.read_text() for path in log_paths))
+
+        wait_until("the writer has forked", list_recipients)
+        recipient = list_recipients()[0]
+        wait_until("another node has evidence", lambda: any((self.read_metric("evidence") | {recipient: 0}).values()))
+        self.kill_nodes(recipient)
+        return recipient
 
     def run_trace(self, trace: list[Operation]) -> list[Operation]:
         operations = replay_trace(self.directory, trace)

@@ -202,13 +202,14 @@ def test_forks_are_caught_during_splits_and_an_outage(start_pool):
 
 
 def test_fork_by_the_writer_is_caught_although_its_only_holder_is_killed(start_pool):
+    """The simulator's `stop_holder_of_unlogged_head` checks how soon the holder passes the head on."""
     pool = start_pool()
     log_paths = pool.start_forking_labs([0])
     pool.run_load()
     with ThreadPoolExecutor() as executor:
-        killing = executor.submit(pool.kill_fork_holders, log_paths, 1)
+        killing = executor.submit(pool.kill_fork_recipient, log_paths)
         pool.run_trace(create_writer_fork(0, 1_000_000))
-        (holder,) = killing.result()
+        holder = killing.result()
     pool.start_nodes(holder)
     resume_forked_shards(pool.directory)
     assert_promises_kept(pool)

@@ -1,7 +1,6 @@
 """A rolling upgrade under load. `NEXT_LEVEL` makes the debug binary act as a release that adds a message and a log entry."""
 
 import signal
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -42,15 +41,6 @@ def restart_node(pool, node, variables):
 
 def get_lab_levels(pool):
     return [lab["levels"] for lab in pool.get_status()["labs"]]
-
-
-def count_unknown_messages(pool):
-    total = 0
-    for row in pool.run_dev_command("status"):
-        with urllib.request.urlopen(f"http://{row['metrics_address']}/metrics") as response:
-            lines = response.read().decode().splitlines()
-        total += sum(int(line.split()[1]) for line in lines if line.startswith("jesper_unknown_messages_total "))
-    return total
 
 
 def read_store_files(pool, node):
@@ -98,7 +88,10 @@ def test_labs_upgrade_in_turn_and_a_node_returns_until_the_activation(start_pool
             expected = [[7]] * (lab + 1) + [[6]] * (LAB_COUNT - lab - 1)
             wait_until(f"the levels are {expected}", lambda expected=expected: get_lab_levels(pool) == expected)
             if lab == 1:
-                wait_until("a node of level 6 drops a message", lambda: count_unknown_messages(pool))
+                wait_until(
+                    "a node of level 6 drops a message",
+                    lambda: any(pool.read_metric("unknown_messages_total").values()),
+                )
 
         restart_node(pool, RETURNING_NODE, {})
         wait_until("the node has returned to level 6", lambda: get_lab_levels(pool)[3] == [6, 7])

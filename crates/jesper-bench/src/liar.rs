@@ -13,7 +13,7 @@ use jesper_protocol::message::{AuditAnswer, AuditMessage};
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::wire::{Content, Page, ReadRequest, Refusal, Request, Response};
 use jesper_types::{
-    Commit, Counter, Head, Key, Membership, NodeId, RecordCounter, SecretKey, ShardId, encode,
+    Commit, Counter, Head, Key, Membership, NodeId, REPLICA_COUNT, RecordCounter, SecretKey, ShardId, encode,
 };
 
 use crate::forks::WRITER_FORK_KEY;
@@ -71,8 +71,10 @@ struct Liar {
     /// By auditor and nonce, whether each challenged value is dropped.
     challenges: HashMap<(NodeId, u64), Vec<bool>>,
     signer: Option<(Membership, SecretKey)>,
-    /// Per shard, the replica that sent the latest receipt. It gets the next forked head.
-    running_replicas: HashMap<ShardId, NodeId>,
+    /// Per shard, the last three replicas that sent a receipt. One of any three that get a commit is among them.
+    running_replicas: HashMap<ShardId, Vec<NodeId>>,
+    /// Per shard, the last commit that one replica got with a forked head.
+    forked_counters: HashMap<ShardId, Counter>,
     /// The replica that got the last forked head, until it has rejected it.
     fork_holder: Option<(ShardId, NodeId)>,
 }
@@ -85,7 +87,10 @@ impl Interceptor for Liar {
                 self.challenges.insert((from, *nonce), dropped.collect());
             }
             PeerMessage::Shard(shard, ShardMessage::Receipt { .. }) => {
-                self.running_replicas.insert(*shard, from);
+                let replicas = self.running_replicas.entry(*shard).or_default();
+                replicas.retain(|replica| *replica != from);
+                replicas.insert(0, from);
+                replicas.truncate(REPLICA_COUNT / 2 + 1);
             }
             PeerMessage::Shard(shard, ShardMessage::Report(_))
                 if self.fork_holder == Some((*shard, from)) =>
@@ -167,7 +172,8 @@ impl Liar {
 
     fn fork_commit(&mut self, to: NodeId, commit: &mut Arc<Commit>) {
         let shard = commit.head.shard;
-        if self.running_replicas.get(&shard) == Some(&to)
+        if self.running_replicas.get(&shard).is_some_and(|replicas| replicas.contains(&to))
+            && self.forked_counters.get(&shard) != Some(&commit.head.counter)
             && commit
                 .body
                 .mutations()
@@ -176,8 +182,13 @@ impl Liar {
             && let Some((membership, key)) = &self.signer
         {
             let head = key.sign(&membership.pool_id(), Head { tree_root: rand::random(), ..*commit.head });
+            self.forked_counters.insert(shard, head.counter);
             Arc::make_mut(commit).head = head;
             self.fork_holder = Some((shard, to));
+            println!(
+                "{}",
+                serde_json::json!({"lie": Lie::ForkedHeads, "recipient": membership.get_node_name(&to)})
+            );
         }
     }
 
