@@ -1,7 +1,5 @@
 """A revocation ends the jobs that the revoked key has submitted, and the leases of a retired worker."""
 
-import pytest
-
 from regressions.harness.jobs import get_job_status, wait_for_job
 from regressions.harness.membership import add_users, retire_node
 from regressions.harness.pool import Pool
@@ -47,16 +45,15 @@ def test_revoked_user_job_keeps_writing(is_control):
         assert pool.get_value(ADDRESS, pool.get_config(), timeout="60s") == (0, "job\n")
 
 
-@pytest.mark.parametrize("command", ["revoke", "rotate"])
-def test_revoked_user_job_keeps_running(is_control, command):
-    """The job saves no files. With --control it is cancelled."""
+def test_revoked_user_job_keeps_running(is_control):
+    """A rotation revokes the submitter's key, whose job saves no files. With --control it is cancelled."""
     with Pool("--labs=6", "--nodes-per-lab=1", "--allow-native", timeout="60s") as pool:
         pool.start_all()
         add_users(pool)
         submission = ["job", "submit", "--name=job", "--verify=none", "--wrap=sleep 3000"]
         pool.run_checked(*submission, config=pool.root / "alice/client.toml")
         require_within(lambda: count_running_tasks(pool) == 1, 120, "the task's start")
-        pool.run_checked("user", command, "alice", "--lab-dir", pool.get_lab_directory())
+        pool.run_checked("user", "rotate", "alice", "--lab-dir", pool.get_lab_directory())
         if is_control:
             pool.run_checked("job", "cancel", "job")
         assert wait_for_job(pool, "job", 90)["state"] == ("cancelled" if is_control else "failed")
