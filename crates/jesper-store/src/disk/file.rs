@@ -4,15 +4,15 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::os::fd::IntoRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, Dir, FallocateFlags, FileType, Mode, OFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
+use super::data_file::DataFile;
 use super::ownership::{LOCK_FILE, SUBDIRECTORY_MARKER, find_foreign_entry};
 use super::{Disk, DiskFile, FileInfo};
 use crate::StoreError;
@@ -25,7 +25,7 @@ pub struct FileDisk {
     /// Where `directory` was opened.
     path: PathBuf,
     /// Locked too, which still excludes local processes if the lock file is deleted.
-    directory: File,
+    directory: Arc<File>,
     lock_file: File,
 }
 
@@ -67,7 +67,7 @@ impl FileDisk {
         let lock_file = acquire_lock(open_entry(&directory, LOCK_FILE, OFlags::WRONLY | OFlags::CREATE)?)?;
         // After an interrupted format, only the lock file shows that this is a data directory.
         directory.sync_all()?;
-        Ok(Self { path, directory, lock_file })
+        Ok(Self { path, directory: Arc::new(directory), lock_file })
     }
 
     /// Returns a path that leads this process to the opened directory, whatever happens to the directory's own path.
@@ -108,11 +108,11 @@ impl FileDisk {
         // Otherwise the first read after each write updates the inode. Only the file's owner may set it.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
-        Ok(Arc::new(file))
+        Ok(Arc::new(DataFile { file, directory: self.directory.clone() }))
     }
 }
 
-fn open_entry(directory: &File, name: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
+pub(super) fn open_entry(directory: &File, name: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
     Ok(rustix::fs::openat(directory, name.as_ref(), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
 }
 
@@ -146,7 +146,12 @@ impl Disk for FileDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_with_flags(name, OFlags::empty())
+        self.open_with_flags(name, OFlags::empty()).map_err(|error| {
+            // Callers take `NotFound` for a lost file, so a second system call must confirm it.
+            let is_unconfirmed = error.kind() == ErrorKind::NotFound
+                && rustix::fs::statat(&self.directory, name, AtFlags::empty()).err() != Some(Errno::NOENT);
+            if is_unconfirmed { io::Error::other(format!("cannot open {name}: {error}")) } else { error }
+        })
     }
 
     #[cfg(target_os = "linux")]
@@ -201,64 +206,5 @@ impl Disk for FileDisk {
 
     fn generate_salt(&self) -> u64 {
         rand::random()
-    }
-}
-
-impl DiskFile for File {
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        // A raw system call avoids the C library's cancellation point, which is a tenth of a cached read.
-        let length = rustix::io::pread(self, &mut *buffer, offset).unwrap_or(0);
-        self.read_exact_at(&mut buffer[length..], offset + length as u64)
-    }
-
-    #[cfg(target_os = "linux")]
-    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        super::page_cache::read_cached_at(self, buffer, offset)
-    }
-
-    #[cfg(target_os = "linux")]
-    fn has_uncached_pages(&self, offsets: Range<u64>) -> bool {
-        super::page_cache::has_uncached_pages(self, offsets)
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.sync_data()
-    }
-
-    fn preallocate(&self, offsets: Range<u64>) -> io::Result<()> {
-        let length = offsets.end - offsets.start;
-        Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), offsets.start, length)?)
-    }
-
-    #[cfg(target_os = "linux")]
-    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(rustix::fs::fallocate(self, flags, offsets.start, offsets.end - offsets.start)?)
-    }
-
-    #[cfg(target_os = "linux")]
-    fn evict_pages(&self) {
-        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
-    }
-
-    #[cfg(target_os = "linux")]
-    fn write_back(&self) -> io::Result<()> {
-        use std::os::fd::AsRawFd;
-        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: the descriptor is open and the call takes no pointers.
-        if unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, flags) } == 0 {
-            return Ok(());
-        }
-        // The call consumes a write error, so a later `sync` would not report it.
-        let error = io::Error::last_os_error();
-        if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
 }

@@ -125,6 +125,17 @@ impl DiskFile for MemoryFile {
         self.read_at(buffer, offset)
     }
 
+    fn probe_block(&self, block_index: u64) -> io::Result<bool> {
+        let offset = block_index * BLOCK_BYTES;
+        let length = (self.inode.lock().bytes.len() as u64).saturating_sub(offset).min(BLOCK_BYTES);
+        let mut block = vec![0; length as usize];
+        Ok(length > 0 && self.read_at(&mut block, offset).map(|()| block.iter().any(|&byte| byte != 0))?)
+    }
+
+    fn probe_other_files(&self) -> bool {
+        self.disk.check_read().is_ok()
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.count_operation()?;
         let available_bytes = self.disk.get_writable_bytes() as usize;

@@ -4,6 +4,7 @@
 //! after [`Disk::sync_directory`].
 
 mod bad_blocks;
+mod data_file;
 mod file;
 mod memory;
 mod memory_file;
@@ -15,7 +16,9 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
-pub(crate) use bad_blocks::{BLOCK_BYTES, is_media_error, read_with_filler, replace_bad_block};
+pub(crate) use bad_blocks::{
+    BLOCK_BYTES, is_confirmed_damage, is_media_error, read_with_filler, replace_bad_block,
+};
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 pub use ownership::open_lock_file;
@@ -68,6 +71,11 @@ pub trait DiskFile: Send + Sync {
     fn has_uncached_pages(&self, _offsets: Range<u64>) -> bool {
         false
     }
+    /// Reads the block at `block_index` past the page cache, and returns whether that shows a working device. Zeros do
+    /// not, because a hole or preallocated space supplies them without a device request.
+    fn probe_block(&self, block_index: u64) -> io::Result<bool>;
+    /// Returns whether [`Self::probe_block`] succeeds for any file of this file's disk.
+    fn probe_other_files(&self) -> bool;
     /// Writes all of `bytes`. A full disk fails with `StorageFull`, possibly after writing a prefix.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn truncate(&self, length: u64) -> io::Result<()>;

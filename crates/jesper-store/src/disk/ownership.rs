@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use super::data_file::DataFile;
 use crate::log::quarantine::QUARANTINE_DIRECTORY;
 use crate::log::{
     SegmentName,
@@ -26,7 +27,7 @@ pub(super) fn find_foreign_entry(directory: &Path) -> io::Result<Option<PathBuf>
     let mut foreign_paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        if is_store_file(&entry) {
+        if is_store_file(directory, &entry) {
             return Ok(None);
         }
         foreign_paths.extend((!is_allowed_in_empty_directory(&entry)).then(|| entry.path()));
@@ -35,9 +36,13 @@ pub(super) fn find_foreign_entry(directory: &Path) -> io::Result<Option<PathBuf>
 }
 
 /// Returns whether only a node can have created `entry`. Other programs also use names such as `checkpoint`.
-fn is_store_file(entry: &DirEntry) -> bool {
+fn is_store_file(directory: &Path, entry: &DirEntry) -> bool {
     match entry.file_name().to_str().unwrap_or_default() {
-        IDENTITY_FILE => File::open(entry.path()).is_ok_and(|file| has_format_version(&file)),
+        IDENTITY_FILE => File::open(directory)
+            .and_then(|directory| {
+                Ok(DataFile { file: File::open(entry.path())?, directory: directory.into() })
+            })
+            .is_ok_and(|file| has_format_version(&file)),
         name => name == LOCK_FILE || SegmentName::parse(name).is_some(),
     }
 }

@@ -9,23 +9,22 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use super::DiskFile;
-
 /// The same on x86-64 and AArch64, since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
 
 /// A node has one data directory, and so one file system.
 static SUPPORTS_NOWAIT: AtomicBool = AtomicBool::new(true);
 
-pub(super) fn read_cached_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+/// Returns `None` if the file system cannot read without waiting.
+pub(super) fn read_cached_at(file: &File, buffer: &mut [u8], offset: u64) -> Option<io::Result<()>> {
     if SUPPORTS_NOWAIT.load(Relaxed) {
         match rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-            Ok(length) if length == buffer.len() => return Ok(()),
+            Ok(length) if length == buffer.len() => return Some(Ok(())),
             Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::PERM) => SUPPORTS_NOWAIT.store(false, Relaxed),
-            _ => return Err(ErrorKind::WouldBlock.into()),
+            _ => return Some(Err(ErrorKind::WouldBlock.into())),
         }
     }
-    file.read_at(buffer, offset)
+    None
 }
 
 pub(super) fn has_uncached_pages(file: &File, offsets: Range<u64>) -> bool {

@@ -435,7 +435,7 @@ impl Ledger {
             link.map(|link| self.read_value(&link)).transpose()
         });
         match result {
-            Err(error) if error.is_deferred() => Err(error),
+            Err(error @ ReadError::Store(StoreError::Deferred { .. } | StoreError::Io(_))) => Err(error),
             result => Ok(result.ok().flatten().filter(|value| header.matches_value(value))),
         }
     }

@@ -83,8 +83,9 @@ impl Ledger {
             location => location.and_then(|location| Some(self.load_record(location).ok()?.header)),
         };
         let Some(latest) = latest else { return false };
-        if !self.restore_in_place(damaged.location, &header) && !self.relocate_links(&damaged, &latest, links)
-        {
+        // A relocation hides the earlier versions from all purges, so an I/O error only postpones the repair.
+        let Ok(is_restored) = self.restore_in_place(damaged.location, &header) else { return false };
+        if !is_restored && !self.relocate_links(&damaged, &latest, links) {
             return false;
         }
         // A release stops at a corrupt link.
@@ -138,13 +139,16 @@ impl Ledger {
         TransferScope::new(0, shard.keeps_values, shard.settled().map_or(0, |settled| settled.head.timestamp))
     }
 
-    fn restore_in_place(&self, location: RecordLocation, header: &RecordHeader) -> bool {
+    /// Returns false if the stored bytes do not permit it.
+    fn restore_in_place(&self, location: RecordLocation, header: &RecordHeader) -> Result<bool, StoreError> {
+        let ignore_damage = |error| if let StoreError::Damaged(_) = error { Ok(false) } else { Err(error) };
         let (mut frame, mut payload) = (Vec::new(), Vec::new());
         encode_record(&mut payload, location, header, [Some(0); 2]);
-        if self.relocations.contains_key(&location)
-            || self.log.read_bytes(location, FRAME_HEADER_BYTES + payload.len(), &mut frame).is_err()
-        {
-            return false;
+        if self.relocations.contains_key(&location) {
+            return self.read_record_entry(location).map_or_else(ignore_damage, |_| Ok(false));
+        }
+        if let Err(error) = self.log.read_bytes(location, FRAME_HEADER_BYTES + payload.len(), &mut frame) {
+            return ignore_damage(error);
         }
         let links = frame.get(FRAME_HEADER_BYTES..).and_then(|bytes| salvage_links(location, header, bytes));
         payload.clear();
@@ -152,9 +156,9 @@ impl Ledger {
         if !is_original_payload(&frame, location, &payload) {
             // This replaces an unreadable block, which would delay every read of a neighbouring entry.
             let _ = self.log.overwrite_bytes(location, &frame[..1]);
-            return false;
+            return Ok(false);
         }
-        self.log.restore_entry(location, EntryKind::Record, &payload).unwrap_or(false)
+        Ok(self.log.restore_entry(location, EntryKind::Record, &payload)?)
     }
 
     fn relocate_links(&mut self, damaged: &ChainLink, latest: &RecordHeader, links: Vec<Record>) -> bool {

@@ -77,7 +77,7 @@ impl Ledger {
         };
         self.work_meter.add_read(value_size);
         match location.map(|location| self.log.read_entry(location, EntryKind::Value, value_size)) {
-            Some(result @ (Ok(_) | Err(StoreError::Deferred { .. }))) => Ok(result?),
+            Some(result @ (Ok(_) | Err(StoreError::Deferred { .. } | StoreError::Io(_)))) => Ok(result?),
             _ => Err(ReadError::ValueUnavailable),
         }
     }

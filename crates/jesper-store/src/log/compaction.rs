@@ -80,6 +80,7 @@ impl SegmentLog {
     pub(super) fn record_failed_copy(&mut self, source: &str) {
         if let Some(segment) = self.segments.iter_mut().find(|segment| segment.name.to_string() == source) {
             segment.failed_copy_count += 1;
+            segment.needs_parity.set(true);
         }
     }
 

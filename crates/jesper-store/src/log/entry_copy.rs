@@ -8,7 +8,7 @@ use super::frame::FrameHeader;
 use super::parity::repair_bytes;
 use super::segment::Extent;
 use crate::Disk;
-use crate::disk::{is_media_error, read_with_filler};
+use crate::disk::{is_confirmed_damage, read_with_filler};
 
 /// The part of a live extent that one step copies. It can start and end inside an entry.
 pub(crate) struct CopiedRange {
@@ -24,6 +24,8 @@ pub(crate) struct CopiedRange {
 struct SourceBytes {
     stored: Vec<u8>,
     rebuilt: Vec<u8>,
+    /// A read for the repair has failed, and may succeed later.
+    parity_error: Option<io::Error>,
 }
 
 /// Returns the concatenated `ranges` of the file `name`. Corrupt or unreadable bytes that parity cannot rebuild are
@@ -36,18 +38,32 @@ pub(super) fn read_ranges(disk: &dyn Disk, name: &str, ranges: &[CopiedRange]) -
     for CopiedRange { offsets, extent, extent_offset } in ranges {
         let get_indexes = |base: u64| (offsets.start - base) as usize..(offsets.end - base) as usize;
         let stored = &source.stored[get_indexes(start)];
-        if *stored == source.rebuilt[get_indexes(start)] {
+        if source.parity_error.is_none() && *stored == source.rebuilt[get_indexes(start)] {
             output.extend_from_slice(stored);
             continue;
         }
         match SourceBytes::read_file(disk, name, *extent_offset, extent.end - extent.start) {
+            Ok(SourceBytes { stored, parity_error: Some(error), .. })
+                if !are_frames_intact(&stored, extent.start) =>
+            {
+                return Err(error);
+            }
             Ok(entries) => output.extend(&entries.repair_frames(extent.start)[get_indexes(*extent_offset)]),
             // The extent can exceed the limit of bad blocks per read although no step does.
-            Err(error) if is_media_error(&error) => output.extend(stored),
+            Err(error) if is_confirmed_damage(&error) => output.extend(stored),
             Err(error) => return Err(error),
         }
     }
     Ok(output)
+}
+
+/// The first frame of `bytes` is at position `start`.
+fn are_frames_intact(bytes: &[u8], start: u64) -> bool {
+    let mut index = 0;
+    while let Some(header) = FrameHeader::decode_intact(&bytes[index..], start + index as u64) {
+        index += header.get_frame_length();
+    }
+    index == bytes.len()
 }
 
 impl SourceBytes {
@@ -55,15 +71,16 @@ impl SourceBytes {
         let mut stored = vec![0; length as usize];
         read_with_filler(&*disk.open_file(name)?, &mut stored, offset)?;
         let mut rebuilt = stored.clone();
-        // This also reads the parity file and the garbage of each stripe, whose errors must not fail the compaction.
-        let _ = repair_bytes(disk, name, offset, &mut rebuilt);
-        Ok(Self { stored, rebuilt })
+        // This also reads the parity file and the garbage of each stripe, whose damage must not fail the compaction.
+        let parity_error =
+            repair_bytes(disk, name, offset, &mut rebuilt).err().filter(|error| !is_confirmed_damage(error));
+        Ok(Self { stored, rebuilt, parity_error })
     }
 
     /// Returns the frames, of which the first is at position `start`. Parity can be outdated, so a rebuilt frame is
     /// used only if it is intact and the stored one is not.
     fn repair_frames(self, start: u64) -> Vec<u8> {
-        let (Self { mut stored, rebuilt }, mut index) = (self, 0);
+        let (Self { mut stored, rebuilt, .. }, mut index) = (self, 0);
         while index < stored.len() {
             let (frame, position) = (&mut stored[index..], start + index as u64);
             if FrameHeader::decode_intact(frame, position).is_none()
@@ -98,7 +115,11 @@ mod tests {
 
     #[test]
     fn outdated_parity_replaces_no_intact_frame() {
-        let source = SourceBytes { stored: encode_frames([1, 2, 3]), rebuilt: encode_frames([1, 0, 3]) };
+        let source = SourceBytes {
+            stored: encode_frames([1, 2, 3]),
+            rebuilt: encode_frames([1, 0, 3]),
+            parity_error: None,
+        };
         assert_eq!(source.repair_frames(POSITION), encode_frames([1, 2, 3]));
     }
 
@@ -107,7 +128,8 @@ mod tests {
         for corrupt_index in [0, FRAME_HEADER_BYTES] {
             let mut expected = encode_frames([1, 2, 3]);
             expected[corrupt_index] ^= 0xff;
-            let mut source = SourceBytes { stored: expected.clone(), rebuilt: expected.clone() };
+            let mut source =
+                SourceBytes { stored: expected.clone(), rebuilt: expected.clone(), parity_error: None };
             source.rebuilt[corrupt_index] ^= 1;
             source.stored[FRAME_BYTES..2 * FRAME_BYTES].fill(0x55);
             assert_eq!(source.repair_frames(POSITION), expected);

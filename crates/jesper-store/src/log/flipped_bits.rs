@@ -5,7 +5,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, has_unknown_kind, repair_flipped_bit};
 use super::parity::repair_bytes;
-use super::read::describe_read_error;
+use super::read::{describe_read_error, is_disk_error};
 use super::{Extent, SegmentLog};
 use crate::StoreError;
 
@@ -89,8 +89,13 @@ impl SegmentLog {
             && let Some((_, offset)) = segment.locate_position(position)
         {
             let name = segment.name.to_string();
-            repair_bytes(&*self.disk, &name, offset, &mut bytes)
-                .map_err(|error| describe_read_error(&name, error))?;
+            repair_bytes(&*self.disk, &name, offset, &mut bytes).map_err(|error| {
+                if is_disk_error(&error) {
+                    segment.failed_read_offset.set(Some(offset));
+                    segment.needs_parity.set(true);
+                }
+                describe_read_error(&name, error)
+            })?;
         }
         Ok(bytes)
     }

@@ -3,13 +3,13 @@
 //! Layout: payload length (u32), kind (u8), payload CRC-64, header CRC-32C, payload. The header
 //! checksum also covers the entry's position, so a misplaced or stale entry is never accepted.
 
-use std::io::{self, Cursor, ErrorKind, Read};
+use std::io::{self, Cursor, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::{crc32_iscsi, crc64_nvme};
 
 use super::parity::repair_bytes;
-use crate::disk::{is_media_error, read_with_filler};
+use crate::disk::{is_confirmed_damage, read_with_filler};
 use crate::{Disk, DiskFile, StoreError};
 
 pub const FRAME_HEADER_BYTES: usize = 17;
@@ -273,9 +273,7 @@ fn read_part_bytes(
 ) -> Result<Vec<u8>, StoreError> {
     let mut bytes = vec![0; length];
     match read_bytes(&mut bytes, offset) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_media_error(&error) => {
-            Err(describe_corrupt_part(name, offset))
-        }
+        Err(error) if is_confirmed_damage(&error) => Err(describe_corrupt_part(name, offset)),
         result => Ok(result.map(|()| bytes)?),
     }
 }

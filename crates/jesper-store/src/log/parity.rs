@@ -14,8 +14,8 @@ use crc_fast::crc32_iscsi;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::frame::{FRAME_HEADER_BYTES, encode_file_part, read_intact_file_part};
-use crate::disk::{self, read_with_filler};
-use crate::{Disk, DiskFile};
+use crate::disk::{self, is_out_of_space, read_with_filler};
+use crate::{Disk, DiskFile, StoreError};
 
 pub(crate) const PARITY_SUFFIX: &str = ".parity";
 const BLOCK_BYTES: usize = disk::BLOCK_BYTES as usize;
@@ -81,9 +81,12 @@ impl ParityAppender {
 }
 
 impl Stripe {
-    /// A missing or corrupt frame covers nothing.
-    fn load(parity_file: &dyn DiskFile, start: u64) -> Self {
-        read_intact_file_part(parity_file, PARITY_SUFFIX, &mut count_parity_bytes(start)).unwrap_or_default()
+    /// A missing or corrupt frame covers nothing. After an error the frame may be intact, so it must not be replaced.
+    fn load(parity_file: &dyn DiskFile, start: u64) -> io::Result<Self> {
+        match read_intact_file_part(parity_file, PARITY_SUFFIX, &mut count_parity_bytes(start)) {
+            Err(StoreError::Io(error)) => Err(error),
+            result => Ok(result.unwrap_or_default()),
+        }
     }
 
     fn store(&self, parity_file: &dyn DiskFile, start: u64) -> io::Result<()> {
@@ -235,9 +238,11 @@ fn append_stripes(
     while !bytes.is_empty() {
         let start = offset - offset % STRIPE_BYTES;
         let (part, rest) = bytes.split_at(bytes.len().min((start + STRIPE_BYTES - offset) as usize));
-        let load_stripe =
-            || if offset == start { Stripe::default() } else { Stripe::load(&*parity_file, start) };
-        let mut stripe = last_stripe.unwrap_or_else(load_stripe);
+        let mut stripe = match last_stripe {
+            Some(stripe) => stripe,
+            None if offset == start => Stripe::default(),
+            None => Stripe::load(&*parity_file, start)?,
+        };
         stripe.cover_offsets(file, start..offset)?;
         stripe.append_bytes(part);
         stripe.store(&*parity_file, start)?;
@@ -258,7 +263,7 @@ pub(crate) fn complete_parity(disk: &dyn Disk, name: &str, length: u64) {
             parity_file.truncate(count_parity_bytes(length))?;
         }
         for start in list_stripe_starts(0..length) {
-            let (mut stripe, end) = (Stripe::load(parity_file, start), length.min(start + STRIPE_BYTES));
+            let (mut stripe, end) = (Stripe::load(parity_file, start)?, length.min(start + STRIPE_BYTES));
             let covered_end = start + u64::from(stripe.length);
             if covered_end != end {
                 is_truncated |= covered_end > end;
@@ -280,14 +285,16 @@ pub(super) fn punch_holes(
     parity_lock: &ParityLock,
 ) -> io::Result<()> {
     // Rebuilding a corrupt block needs either the contents of the holes or the new stripe, so that is durable first.
-    if let Ok(parity_file) = disk.open_file(&get_parity_name(name)) {
+    if let Some(parity_file) = find_parity_file(disk, name)? {
+        // A copy-on-write file system needs space for the update, and the holes are what frees it.
+        let ignore_full_disk = |error| if is_out_of_space(&error) { Ok(()) } else { Err(error) };
         for start in BTreeSet::from_iter(holes.iter().cloned().flat_map(list_stripe_starts)) {
             let _guard = parity_lock.lock();
-            if let Ok(Some(stripe)) = Stripe::load(&*parity_file, start).exclude_holes(file, start, holes) {
-                let _ = stripe.store(&*parity_file, start);
+            if let Some(stripe) = Stripe::load(&*parity_file, start)?.exclude_holes(file, start, holes)? {
+                stripe.store(&*parity_file, start).or_else(ignore_full_disk)?;
             }
         }
-        let _ = parity_file.sync();
+        parity_file.sync().or_else(ignore_full_disk)?;
     }
     holes.iter().try_for_each(|hole| file.punch_hole(hole.clone()))
 }
@@ -303,10 +310,10 @@ pub(super) fn overwrite_with_parity(
 ) -> io::Result<()> {
     if let Ok(parity_file) = disk.open_file(&get_parity_name(name)) {
         for start in list_stripe_starts(offset..offset + bytes.len() as u64) {
-            let mut stripe = Stripe::load(&*parity_file, start);
-            let _ = stripe
-                .replace_bytes(file, start, offset, bytes)
-                .and_then(|()| stripe.store(&*parity_file, start));
+            let _ = Stripe::load(&*parity_file, start).and_then(|mut stripe| {
+                stripe.replace_bytes(file, start, offset, bytes)?;
+                if stripe.length > 0 { stripe.store(&*parity_file, start) } else { Ok(()) }
+            });
         }
     }
     file.write_at(bytes, offset)
@@ -315,13 +322,14 @@ pub(super) fn overwrite_with_parity(
 /// Rebuilds what it can of `bytes`, which were read from `offset` of the file `name`.
 #[cold]
 pub(super) fn repair_bytes(disk: &dyn Disk, name: &str, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-    let parity_file = match disk.open_file(&get_parity_name(name)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        result => result?,
-    };
+    if bytes.is_empty() {
+        return Ok(());
+    }
+    let name_file = |error| io::Error::other(format!("cannot read {}: {error}", get_parity_name(name)));
+    let Some(parity_file) = find_parity_file(disk, name).map_err(name_file)? else { return Ok(()) };
     let file = disk.open_file(name)?;
     for start in list_stripe_starts(offset..offset + bytes.len() as u64) {
-        let stripe = Stripe::load(&*parity_file, start);
+        let stripe = Stripe::load(&*parity_file, start).map_err(name_file)?;
         let mut covered = vec![0; stripe.length as usize];
         match read_with_filler(&*file, &mut covered, start) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => continue,
@@ -342,6 +350,13 @@ pub(super) fn remove_parity(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     match disk.remove_file(&get_parity_name(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         result => result.map(|()| true),
+    }
+}
+
+fn find_parity_file(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+    match disk.open_file(&get_parity_name(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -493,7 +508,7 @@ mod tests {
                 disk.crash()
             }
             // A power loss before the sync can tear the stripe's frame, which then covers nothing.
-            if Stripe::load(&*disk.open_file("data.parity").unwrap(), 0).length == 0 {
+            if Stripe::load(&*disk.open_file("data.parity").unwrap(), 0).unwrap().length == 0 {
                 assert!(
                     attempt > 0 && operation_count < 3,
                     "operation_count {operation_count} tore a stripe"

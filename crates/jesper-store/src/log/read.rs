@@ -8,9 +8,9 @@ use bytes::Bytes;
 
 use super::SegmentLog;
 use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame, has_unknown_kind};
-use super::parity::overwrite_with_parity;
+use super::parity::{overwrite_with_parity, repair_bytes};
 use super::segment::{Extent, SegmentName};
-use crate::disk::{is_media_error, read_with_filler, replace_bad_block};
+use crate::disk::{is_confirmed_damage, is_media_error, read_with_filler, replace_bad_block};
 use crate::{DiskFile, StoreError};
 
 const MAX_OPEN_SEGMENTS: usize = 256;
@@ -194,13 +194,16 @@ impl SegmentLog {
     pub(crate) fn find_unreadable_file(&self) -> Option<String> {
         self.segments.iter().find_map(|segment| {
             let offset = segment.failed_read_offset.take().or((segment.failed_copy_count > 0).then_some(0))?;
-            let result = self.disk.open_file(&segment.name.to_string()).and_then(|file| {
+            let (name, needs_parity) = (segment.name.to_string(), segment.needs_parity.take());
+            let result = self.disk.open_file(&name).and_then(|file| {
                 file.evict_pages();
-                read_with_filler(&*file, &mut [0], offset)
+                read_with_filler(&*file, &mut [0], offset)?;
+                if needs_parity { repair_bytes(&*self.disk, &name, offset, &mut [0]) } else { Ok(()) }
             });
             result.err().filter(is_disk_error)?;
             segment.failed_read_offset.set(Some(offset));
-            Some(segment.name.to_string())
+            segment.needs_parity.set(needs_parity);
+            Some(name)
         })
     }
 
@@ -218,20 +221,21 @@ impl SegmentLog {
     }
 }
 
-/// `Other` is a media error in a file without a readable block. No system call returns that kind.
-fn is_disk_error(error: &std::io::Error) -> bool {
+/// `Other` is a failed read that counts for no single block. No system call returns that kind.
+pub(super) fn is_disk_error(error: &std::io::Error) -> bool {
     is_media_error(error) || error.kind() == ErrorKind::Other
 }
 
+/// Only confirmed damage becomes [`StoreError::Damaged`]. Any other error fails just the operation.
 pub(super) fn describe_read_error(segment_name: &str, error: std::io::Error) -> StoreError {
     match error.kind() {
         ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
             StoreError::Damaged(format!("segment {segment_name} is truncated or missing"))
         }
-        _ if is_media_error(&error) => {
+        _ if is_confirmed_damage(&error) => {
             StoreError::Damaged(format!("segment {segment_name} is unreadable: {error}"))
         }
-        _ => error.into(),
+        kind => std::io::Error::new(kind, format!("segment {segment_name}: {error}")).into(),
     }
 }
 

@@ -75,6 +75,8 @@ pub(super) struct Segment {
     pub failed_copy_count: u64,
     /// The file offset of a read that has failed although its blocks do not count as corrupt.
     pub failed_read_offset: Cell<Option<u64>>,
+    /// The read at `failed_read_offset` succeeds only if the parity file is readable too.
+    pub needs_parity: Cell<bool>,
 }
 
 impl Segment {
@@ -92,6 +94,7 @@ impl Segment {
             purged_location: None,
             failed_copy_count: 0,
             failed_read_offset: Cell::new(None),
+            needs_parity: Cell::new(false),
         }
     }
 

@@ -11,7 +11,7 @@ const BLOCK_BYTES: u64 = 4096;
 const VALUE_BYTES: usize = 700;
 
 /// Writes a checkpoint, packed and plain segments, a head block, an archive entry and events to replay.
-fn populate_store(node: &mut TestNode) -> ShardId {
+pub fn populate_store(node: &mut TestNode) -> ShardId {
     let shard_id = node.create_shard(0, true);
     node.ledger.append_to_archive(b"first");
     for index in 0..270 {

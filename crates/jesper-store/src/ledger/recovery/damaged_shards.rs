@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jesper_types::{Descriptor, ShardId};
 
 use crate::StoreError;
+use crate::disk::is_out_of_space;
 use crate::ledger::shard::TailCommit;
 use crate::ledger::{Ledger, StoredRecord};
 use crate::log::quarantine::DAMAGED_SHARD_PREFIX;
@@ -97,7 +98,10 @@ impl Ledger {
                 },
             )?;
             // Moving the whole store to the quarantine needs no space.
-            self.quarantine_archive(&cause, &locations, &extents).map_err(|_| StoreError::Damaged(cause))?;
+            self.quarantine_archive(&cause, &locations, &extents).map_err(|error| match error {
+                StoreError::Io(error) if !is_out_of_space(&error) => error.into(),
+                _ => StoreError::Damaged(cause),
+            })?;
         }
         Ok(())
     }
