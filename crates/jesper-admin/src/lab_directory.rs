@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use jesper_types::{
     DataKey, DataKeys, FileMode, Generation, Hash, Lab, LabId, Membership, NO_POOL, NodeList,
-    OFFLINE_VERSION_STEP, PoolConfig, PublicKey, Scope, SecretKey, SponsorCertificate, Verifier,
+    OFFLINE_VERSION_STEP, PoolConfig, PublicKey, Scope, SecretKey, Verifier,
     compute_next_version, get_parent_directory, get_updates_path, read_toml, write_toml,
 };
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::key_rotation::list_user_keys;
 use crate::pending_files::PendingFiles;
 use crate::public_files::{compute_list_hash, select_lab_file_version};
-use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
+use crate::{AdminError, CLIENT_FILE_NAME, CertificateFile, LabFile, POOL_FILE_NAME};
 
 /// The unrestricted user whose config is `client.toml`.
 pub const ADMIN_USER_NAME: &str = "admin";
@@ -272,12 +272,11 @@ impl LabDirectory {
     }
 
     /// Verifies the signatures that `certificate` has and adds this lab's.
-    pub fn sign_certificate(&self, certificate: &mut SponsorCertificate) -> Result<(), AdminError> {
-        let membership = self.get_membership()?;
-        membership.verify_sponsors(certificate, &Verifier::new(membership.pool_id()))?;
+    pub fn sign_certificate(&self, certificate: &mut CertificateFile) -> Result<(), AdminError> {
+        certificate.verify_sponsors(self.get_membership()?)?;
         // The pool does not know the root key of an unpublished rotation.
         let list = self.find_published_lab().map_or(&self.list, Lab::get_current_list);
-        certificate.add_signature(&membership.pool_id(), self.id(), self.find_root_key(list)?);
+        certificate.add_signature(self.id(), self.find_root_key(list)?);
         Ok(())
     }
 

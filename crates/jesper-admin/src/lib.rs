@@ -1,6 +1,7 @@
 //! Administration: lab directories, node configs, founding a pool, and local pools of node
 //! processes for development and tests.
 
+mod certificate_file;
 mod dev;
 mod error;
 mod key_rotation;
@@ -15,6 +16,7 @@ mod public_files;
 mod root_key_file;
 mod user_revocations;
 
+pub use certificate_file::CertificateFile;
 pub use dev::{
     DevHosts, DevLayout, DevNode, DevPool, attach_to_parent, compute_uneven_node_counts,
     find_free_loopback_ports,
@@ -23,7 +25,7 @@ pub use error::AdminError;
 pub use lab_directory::{ADMIN_USER_NAME, LabDirectory, ROOT_FILE_NAME};
 pub use lab_members::NodeOptions;
 pub use node_config::NodeConfig;
-pub use public_files::{CertificateFile, LabFile, PublicFile, found_pool};
+pub use public_files::{LabFile, PublicFile, found_pool};
 pub use root_key_file::RootKeyFile;
 
 pub const POOL_FILE_NAME: &str = "pool.toml";

@@ -1,4 +1,4 @@
-//! The public files that labs exchange: a lab's signed node list, and a certificate that sponsors sign in turn.
+//! The public files that labs exchange: a lab's signed node list, or a [`CertificateFile`].
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use jesper_types::{
     ConfigError, FileMode, GenerationId, Hash, KeyRing, Lab, LabSites, MembershipError, MembershipUpdate,
-    NO_POOL, NodeList, PoolConfig, PoolId, PoolSettings, Signable, Signature, Signed, SponsorCertificate,
+    NO_POOL, NodeList, PoolConfig, PoolId, PoolSettings, Signable, Signature, Signed,
     Verifier, read_toml, write_toml,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::AdminError;
+use crate::{AdminError, CertificateFile};
 
 pub(crate) const MIN_EXPLICIT_LAB_FILE_VERSION: u8 = 2;
 const LAB_FILE_VERSION: u8 = 3;
@@ -42,14 +42,7 @@ pub struct LabFile {
 /// A file that `jesper pool publish` accepts.
 pub enum PublicFile {
     Lab(Box<LabFile>),
-    Certificate(CertificateFile),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CertificateFile {
-    pub pool: PoolId,
-    pub certificate: SponsorCertificate,
+    Certificate(Box<CertificateFile>),
 }
 
 /// Founds a pool from the `lab.toml` files at `lab_paths`.
@@ -73,7 +66,7 @@ impl PublicFile {
         let header: FileHeader = read_toml(path)?;
         check_pool(path, header.pool, pool)?;
         Ok(match header.certificate {
-            Some(_) => Self::Certificate(CertificateFile::load(path, pool)?),
+            Some(_) => Self::Certificate(CertificateFile::load(path, pool)?.into()),
             None => Self::Lab(LabFile::load(path)?.into()),
         })
     }
@@ -143,24 +136,6 @@ impl LabFile {
     }
 }
 
-impl CertificateFile {
-    /// Reads `path`, which must hold a certificate for `pool`.
-    pub fn load(path: &Path, pool: PoolId) -> Result<Self, ConfigError> {
-        let file: Self = read_toml(path)?;
-        check_pool(path, file.pool, pool)?;
-        Ok(file)
-    }
-
-    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        write_toml(
-            path,
-            "Jesper sponsor certificate. Public. Sign it with `jesper pool sign`.",
-            self,
-            FileMode::Public,
-        )
-    }
-}
-
 /// Only version 3 shows that a key ring has no unpublished revocation that `user_revocations` omits.
 pub(crate) fn select_lab_file_version(has_key_ring: bool) -> u8 {
     if has_key_ring { LAB_FILE_VERSION } else { MIN_EXPLICIT_LAB_FILE_VERSION }
@@ -170,7 +145,7 @@ pub(crate) fn compute_list_hash(list: &NodeList) -> Hash {
     list.compute_digest(&NO_POOL)
 }
 
-fn check_pool(path: &Path, actual: PoolId, expected: PoolId) -> Result<(), ConfigError> {
+pub(crate) fn check_pool(path: &Path, actual: PoolId, expected: PoolId) -> Result<(), ConfigError> {
     if actual == expected {
         return Ok(());
     }

@@ -427,6 +427,9 @@ impl PeerMessage {
             Self::ProbeEcho(_)
             | Self::Shard(_, ShardMessage::RetirementAges(_))
             | Self::Gossip(GossipMessage::Seals(_)) => 6,
+            Self::Gossip(GossipMessage::Membership(updates)) => {
+                updates.iter().map(|update| update.get_level()).max().unwrap_or(MIN_LEVEL)
+            }
             _ => MIN_LEVEL,
         }
     }

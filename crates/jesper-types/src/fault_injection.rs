@@ -72,6 +72,7 @@ pub enum Rule {
     VerifyInvitation,
     HonorVersionReservation,
     RequireUpdateReports,
+    VerifyProposalVotes,
     RecoverReservations,
     WorkShares,
     ReserveGossipRequests,

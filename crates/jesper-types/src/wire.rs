@@ -242,6 +242,9 @@ pub enum Response {
     VersionReserved(VersionReservation),
     ReadBarrier(Box<BarrierProof>),
     UploadStatus(UploadStatus),
+    /// The node's signature on a [`crate::Vote`].
+    Vote(crate::Signature),
+    Confirmation(Box<crate::Confirmation>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

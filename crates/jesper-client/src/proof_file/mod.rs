@@ -14,7 +14,8 @@ pub use verify::{ProofVerifier, ProvedRange};
 
 use crate::{Environment, ProvedPage, RecordClient, SaveProof, SavedWrite, Violation};
 
-pub const PROOF_FILE_FORMAT: FileFormat = FileFormat { magic: b"jesper-proof", version: 5 };
+/// Only a file with a membership update of level 6 has version 6.
+pub const PROOF_FILE_FORMAT: FileFormat = FileFormat { magic: b"jesper-proof", version: 6 };
 
 /// Unverified contents of a proof file. [`ProofVerifier`] checks them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -73,7 +74,9 @@ pub struct ReceiptProof {
 
 impl ProofFile {
     pub fn to_bytes(&self) -> Vec<u8> {
-        PROOF_FILE_FORMAT.encode_file(self)
+        let is_level_5 = self.membership_updates.iter().all(|update| update.get_level() == 5);
+        let version = if is_level_5 { 5 } else { PROOF_FILE_FORMAT.version };
+        FileFormat { version, ..PROOF_FILE_FORMAT }.encode_file(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Violation> {

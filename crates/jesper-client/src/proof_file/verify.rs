@@ -42,9 +42,14 @@ impl ProofVerifier {
         if file.pool != membership.pool_id() {
             return Err(Violation::WrongPool(file.pool));
         }
-        let mut this = Self::new(membership);
+        let mut this = Self::new(membership.clone());
         for update in &file.membership_updates {
-            match this.membership.apply_update(update, &this.verifier) {
+            let mut result = this.membership.apply_update(update, &this.verifier);
+            // The file's own rotations and retirements can follow its certificates, but the verifier's cannot.
+            if result == Ok(true) {
+                result = membership.check_certificate_keys(update, &this.verifier).and(result);
+            }
+            match result {
                 // Release 0.2.0 embedded root key rotations that were never published. Such a list adds no signer.
                 Ok(_) | Err(MembershipError::ConflictingRootKey(_)) => {}
                 Err(error) => {

@@ -76,11 +76,9 @@ impl MembershipResponses {
         let mut confirmed = Vec::new();
         for (sender, response) in &self.0 {
             for update in &response.updates {
-                let hash = match update {
-                    MembershipUpdate::Certificate(certificate) => {
-                        Some(hash_object("jesper.update", &certificate.decision))
-                    }
-                    _ => get_root_signer(update)
+                let hash = match update.get_decision() {
+                    Some(decision) => Some(hash_object("jesper.update", decision)),
+                    None => get_root_signer(update)
                         .filter(|(lab, key)| root_keys[lab] != Some(*key))
                         .map(|_| hash_object("jesper.update", update)),
                 };
@@ -91,7 +89,7 @@ impl MembershipResponses {
         let mut is_complete = root_keys.values().all(Option::is_some);
         confirmed.retain(|(hash, update)| {
             let is_confirmed = hash.is_none() || self.is_majority(senders[hash].len(), required_count);
-            is_complete &= is_confirmed || !matches!(update, MembershipUpdate::Certificate(_));
+            is_complete &= is_confirmed || update.get_decision().is_none();
             is_confirmed
         });
         (confirmed.into_iter().map(|(_, update)| update.clone()).collect(), is_complete)
@@ -346,6 +344,6 @@ fn get_root_signer(update: &MembershipUpdate) -> Option<(LabId, PublicKey)> {
     match update {
         MembershipUpdate::NodeList(list) => Some((list.compute_lab_id(), list.get_root_key())),
         MembershipUpdate::KeyRing(ring) => Some((ring.lab, ring.root_key)),
-        MembershipUpdate::Certificate(_) | MembershipUpdate::Incarnation(_) => None,
+        MembershipUpdate::Certificate(_) | MembershipUpdate::ConfirmedProposal(_) | MembershipUpdate::Incarnation(_) => None,
     }
 }

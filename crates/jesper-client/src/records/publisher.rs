@@ -1,6 +1,7 @@
 //! Publishes membership updates, and asks every directory node which node lists and key rings of a lab it holds.
 
 mod lock;
+mod proposal;
 mod reservation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,9 +9,10 @@ use std::sync::Arc;
 
 use futures::future::{Either, join_all, select, select_ok};
 use futures::{StreamExt, stream::FuturesUnordered};
-use jesper_types::wire::{LockAction, Refusal, Request, Response};
+use jesper_types::wire::{LockAction, ProposalStep, Refusal, Request, Response};
 use jesper_types::{Generation, KeyRing, Lab, LabId, Membership, MembershipUpdate, NodeId, NodeList, Signed};
 
+pub use self::proposal::ProposalRequest;
 pub use self::reservation::ReservationOutcome;
 use super::control::STRAGGLER_TIMEOUT_US;
 use super::membership::{MIN_CONFIRMING_LAB_COUNT, MembershipResponses, is_truncated};
@@ -148,6 +150,10 @@ impl Publisher {
             pending_nodes.remove(&node);
             let has_responded = match &result {
                 Ok(Response::Membership(updates)) => !is_truncated(updates),
+                // The remaining nodes can still vote.
+                result if is_vote_request(request) => {
+                    matches!(result, Ok(Response::Vote(_) | Response::Confirmation(_)))
+                }
                 // A node refuses a lock for an update that it already holds.
                 Err(NodeOutcome::Refused(Refusal::Invalid(_))) => {
                     matches!(request, Request::LockMembership { .. })
@@ -160,7 +166,7 @@ impl Publisher {
             };
             responding_nodes.extend(has_responded.then_some(node));
             results.push((node, result));
-            if count_voting_labs(&self.voters, &responding_nodes) >= self.voters.compute_lab_quorum()
+            if self.voters.count_voting_labs(&responding_nodes) >= self.voters.compute_lab_quorum()
                 && !(awaits_own_nodes && pending_nodes.iter().any(|node| node.lab == self.lab))
             {
                 wake_at = wake_at.min(client.environment().get_time() + STRAGGLER_TIMEOUT_US);
@@ -214,7 +220,7 @@ impl LabSurvey {
     }
 
     pub fn count_responding_labs(&self) -> usize {
-        count_voting_labs(&self.membership, &self.responses.keys().copied().collect())
+        self.membership.count_voting_labs(&self.responses.keys().copied().collect())
     }
 
     /// Returns the nodes of the lab that are not retired and have not responded.
@@ -229,7 +235,7 @@ impl LabSurvey {
     pub fn count_rotated_labs(&self, list: &NodeList) -> usize {
         let has_root_key = |update: &MembershipUpdate| matches!(update, MembershipUpdate::NodeList(held) if held.continues_root_keys(list));
         let holders = self.responses.iter().filter(|(_, updates)| updates.iter().any(has_root_key));
-        count_voting_labs(&self.membership, &holders.map(|(node, _)| *node).collect())
+        self.membership.count_voting_labs(&holders.map(|(node, _)| *node).collect())
     }
 
     /// Returns the generations under which a node of the lab can have saved values, although the confirmed key rings
@@ -256,6 +262,11 @@ impl LabSurvey {
     }
 }
 
+fn is_vote_request(request: &Request) -> bool {
+    let Request::LockMembership { action: LockAction::Propose { step, .. }, .. } = request else { return false };
+    !matches!(step, ProposalStep::Lock)
+}
+
 fn is_denied(result: &Result<Response, NodeOutcome>) -> bool {
     matches!(result, Err(NodeOutcome::Refused(Refusal::PermissionDenied(_))))
 }
@@ -265,17 +276,6 @@ fn list_rings(updates: &[MembershipUpdate], lab: LabId) -> impl Iterator<Item = 
         MembershipUpdate::KeyRing(ring) if ring.lab == lab => Some(ring),
         _ => None,
     })
-}
-
-/// Counts the labs of which `nodes` include most directory nodes, or half of them with the first. No partition gives a
-/// lab to both sides.
-fn count_voting_labs(membership: &Membership, nodes: &BTreeSet<NodeId>) -> usize {
-    let is_voting = |lab: &&Lab| {
-        let votes = Vec::from_iter(lab.list_directory_nodes().map(|node| nodes.contains(&node)));
-        2 * votes.iter().filter(|&&vote| vote).count() + usize::from(votes.first() == Some(&true))
-            > votes.len()
-    };
-    membership.list_labs().filter(is_voting).count()
 }
 
 fn count_labs<'a>(nodes: impl Iterator<Item = &'a NodeId>) -> usize {

@@ -61,10 +61,9 @@ impl Core {
                 MembershipUpdate::NodeList(list) => {
                     names_node(list) || is_removed && !list.rotations.is_empty()
                 }
-                MembershipUpdate::Certificate(_) => is_removed,
-                _ => false,
+                update => is_removed && update.get_decision().is_some(),
             });
-            self.context.send_message(node, PeerMessage::Gossip(GossipMessage::Membership(updates)));
+            crate::gossip::send_updates(&mut self.context, [node], &updates);
         }
     }
 

@@ -1,8 +1,9 @@
 //! The locks that serialize administrative commands: one for each lab's node list, and one for the set of labs.
 //!
 //! They are advisory and only in memory: they let a command wait instead of failing. Safety rests on
-//! [`reservations`].
+//! [`reservations`] and [`proposals`].
 
+mod proposals;
 mod reservations;
 
 use std::collections::BTreeMap;
@@ -62,6 +63,11 @@ impl Core {
                 self.reply_when_durable(request_token, response);
                 return Ok(None);
             }
+            LockAction::Propose { proposal, authorization, step } => {
+                let response = self.handle_proposal(holder, &proposal, &authorization, step)?;
+                self.reply_when_durable(request_token, response);
+                return Ok(None);
+            }
             LockAction::Release => {
                 locks.release_locks(holder);
                 true
@@ -108,7 +114,8 @@ fn find_lock_scope(
     update: &MembershipUpdate,
     verifier: &Verifier,
 ) -> Result<LockScope, Refusal> {
-    match (update, membership.clone().apply_update(update, verifier)) {
+    let result = membership.check_certificate_keys(update, verifier);
+    match (update, result.and_then(|()| membership.clone().apply_update(update, verifier))) {
         (MembershipUpdate::Certificate(_), Ok(true)) => Ok(LockScope::Pool),
         (MembershipUpdate::NodeList(list), Ok(true)) => Ok(LockScope::Lab(list.compute_lab_id())),
         (_, Err(error)) => Err(Refusal::Invalid(error.to_string())),

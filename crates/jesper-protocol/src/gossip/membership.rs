@@ -13,7 +13,7 @@ use jesper_types::{
     MembershipUpdate, NodeId, decode, encode, get_own_level,
 };
 
-use super::message::{compute_checksum, count_fitting_items, send_batches, send_message};
+use super::message::{compute_checksum, count_fitting_items, send_message, send_updates};
 use super::overlay::{Group, is_directory_node, select_foreign_node};
 use super::{Gossip, GossipMessage, RequestKind};
 use crate::context::Context;
@@ -173,7 +173,7 @@ impl Gossip {
             self.rebuild_overlay(context);
             recipients.extend(self.overlay.list_neighbours(&[Group::Pool], context.now));
         }
-        send_batches(context, recipients, &updates, GossipMessage::Membership);
+        send_updates(context, recipients, &updates);
     }
 
     /// Records that `lab` holds `update`. Returns whether enough labs do, and asks further ones if not.

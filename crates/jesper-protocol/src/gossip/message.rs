@@ -1,7 +1,7 @@
 //! Sends gossip messages, in batches of bounded size.
 
 use borsh::BorshSerialize;
-use jesper_types::{NodeId, hash_object};
+use jesper_types::{MembershipUpdate, NodeId, hash_object};
 
 use crate::{context::Context, gossip_message::GossipMessage, message::PeerMessage};
 
@@ -29,6 +29,17 @@ pub(super) fn send_batches<T: BorshSerialize + Clone>(
             send_message(context, recipient, create_message(batch.to_vec()));
         }
         items = remainder;
+    }
+}
+
+/// Sends `updates` in order. No message mixes levels, so a node of an earlier one still learns of an activation.
+pub(crate) fn send_updates(
+    context: &mut Context,
+    recipients: impl IntoIterator<Item = NodeId> + Clone,
+    updates: &[MembershipUpdate],
+) {
+    for updates in updates.chunk_by(|first, second| first.get_level() == second.get_level()) {
+        send_batches(context, recipients.clone(), updates, GossipMessage::Membership);
     }
 }
 

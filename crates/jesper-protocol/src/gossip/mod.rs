@@ -26,6 +26,7 @@ use borsh::BorshSerialize;
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{Evidence, LabId, NodeId, Timestamp};
 
+pub(crate) use self::message::send_updates;
 use self::evidence_set::EvidenceSet;
 use self::membership::{ForwardedMembership, UpdateReports};
 use self::message::send_batches;
@@ -117,7 +118,7 @@ impl Gossip {
             }
             MembershipRequest(digest) => {
                 let updates = self.list_missing_updates(context, &digest);
-                send_batches(context, [from], &updates, Membership);
+                send_updates(context, [from], &updates);
             }
             Membership(updates) => {
                 if self.apply_membership_updates(context, Some(from), updates).is_err() {

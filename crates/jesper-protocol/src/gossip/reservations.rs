@@ -9,7 +9,7 @@ use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{Hash, LabId, MembershipDigest, NodeId, Timestamp, hash_object};
 
 use super::membership::{count_required_reports, select_reporting_nodes};
-use super::message::{send_batches, send_message};
+use super::message::{send_message, send_updates};
 use super::overlay::is_directory_node;
 use super::{Gossip, GossipMessage};
 use crate::MILLISECOND;
@@ -76,7 +76,7 @@ impl Gossip {
         digest: &MembershipDigest,
     ) {
         let updates = self.list_missing_updates(context, digest);
-        send_batches(context, [from], &updates, GossipMessage::Membership);
+        send_updates(context, [from], &updates);
         let scopes =
             context.membership.list_labs().map(|lab| LockScope::Lab(lab.id)).chain([LockScope::Pool]);
         let reservations = scopes

@@ -54,12 +54,14 @@ pub enum Decision {
     },
 }
 
-/// A decision with its sponsors' root key signatures. It takes effect with `sponsor_count` of them.
+pub type SponsorSignatures = BTreeMap<LabId, Signature>;
+
+/// A decision with its sponsors' root key signatures. Before level 6, it takes effect with `sponsor_count` of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SponsorCertificate {
     #[serde(with = "super::hex_encoding")]
-    pub signatures: BTreeMap<LabId, Signature>,
+    pub signatures: SponsorSignatures,
     pub decision: Decision,
 }
 
@@ -68,6 +70,15 @@ impl Signable for Decision {
 }
 
 impl Decision {
+    pub fn get_admission(&self) -> Option<&Admission> {
+        match self {
+            Self::Admit(admission)
+            | Self::AdmitInSite { admission, .. }
+            | Self::AdmitWithIncarnations { admission, .. } => Some(admission),
+            _ => None,
+        }
+    }
+
     /// Returns the site of the lab that this decision admits.
     pub fn get_site(&self) -> Option<&str> {
         match self {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::{
     Admission, KeyRings, MAX_NODES_PER_LAB, MembershipError, NodeEntry, NodeList, NodeState,
-    SponsorCertificate, UserEntry, rank_cache::RankCache,
+    UserEntry, decisions::PoolCertificate, rank_cache::RankCache,
 };
 use crate::{Descriptor, Hash, Incarnation, LabId, NodeId, PublicKey, Signed, hash_object};
 
@@ -38,8 +38,8 @@ pub struct Lab {
     /// The listed keys that are invalid because one of two divergent key rings has removed their user, with its name.
     pub removed_users: BTreeMap<PublicKey, String>,
     /// `None` for a founder.
-    pub(super) admission: Option<Arc<SponsorCertificate>>,
-    pub(super) removal: Option<Arc<SponsorCertificate>>,
+    pub(super) admission: Option<PoolCertificate>,
+    pub(super) removal: Option<PoolCertificate>,
     /// The lists signed after the lab entered, highest precedence first.
     pub(super) lists: Vec<Arc<Signed<NodeList>>>,
     /// Covers everything that is derived from `lists`, because nodes with equal hashes exchange none.
@@ -57,7 +57,7 @@ impl Lab {
 
     /// Returns the seconds of uptime after which a node erases the data of this removed lab.
     pub fn get_erasure_period(&self) -> Option<u64> {
-        self.removal.as_ref()?.decision.get_erasure_period()
+        self.removal.as_ref()?.get_decision().get_erasure_period()
     }
 
     pub fn is_founder(&self) -> bool {
@@ -117,11 +117,11 @@ impl Lab {
     pub(super) fn new(
         admission: &Admission,
         site: Option<&str>,
-        certificate: Option<Arc<SponsorCertificate>>,
+        certificate: Option<PoolCertificate>,
     ) -> Self {
         let incarnations = certificate
             .as_ref()
-            .map(|certificate| certificate.decision.get_incarnations())
+            .map(|certificate| certificate.get_decision().get_incarnations())
             .unwrap_or_default();
         let mut lab = Self {
             id: admission.lab.compute_lab_id(),

@@ -5,25 +5,25 @@ use std::sync::{Arc, OnceLock};
 
 use super::{
     Amendment, ConfigError, Decision, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry,
-    PoolConfig, SiteCaps, SponsorCertificate, TierTable, placement::Candidate, write_file,
+    PoolConfig, SiteCaps, TierTable, decisions::PoolCertificate, placement::Candidate, write_file,
 };
 use crate::{
     Descriptor, FileFormat, Incarnation, LabId, Level, Member, NodeId, PoolId, Signed, Verifier, decode,
 };
 
-/// Version 1 has no header.
-const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", version: 3 };
+/// Version 1 has no header. Only a file with an update of level 6 has version 4.
+const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", version: 4 };
 
 #[derive(Clone, Debug)]
 pub struct Membership {
     pool_id: PoolId,
     founding_limits: Limits,
-    founding_level: Level,
+    pub(super) founding_level: Level,
     settings: Arc<Amendment>,
     /// The certificate of `settings`, unless they are those of the founding.
-    pub(super) amendment: Option<Arc<SponsorCertificate>>,
+    pub(super) amendment: Option<PoolCertificate>,
     /// The certificate of the highest activated level.
-    pub(super) activation: Option<Arc<SponsorCertificate>>,
+    pub(super) activation: Option<PoolCertificate>,
     sponsor_count: usize,
     /// The founders by name, then the other labs in the order in which their admissions were applied.
     labs: Vec<Arc<Lab>>,
@@ -93,7 +93,8 @@ impl Membership {
     /// Writes every update since the founding to `path`.
     pub fn save_updates(&self, path: &Path) -> Result<(), ConfigError> {
         let updates = self.list_missing_updates(&MembershipDigest::default());
-        write_file(path, &UPDATES_FORMAT.encode_file(&updates), FileMode::Public)
+        let version = if updates.iter().all(|update| update.get_level() == 5) { 3 } else { UPDATES_FORMAT.version };
+        write_file(path, &FileFormat { version, ..UPDATES_FORMAT }.encode_file(&updates), FileMode::Public)
     }
 
     pub fn pool_id(&self) -> PoolId {
@@ -107,7 +108,7 @@ impl Membership {
 
     /// Returns the highest level whose stored and signed formats may be written or accepted. It never decreases.
     pub fn get_active_level(&self) -> Level {
-        match self.activation.as_ref().map(|certificate| &certificate.decision) {
+        match self.activation.as_ref().map(PoolCertificate::get_decision) {
             Some(Decision::Activate(level)) => *level,
             _ => self.founding_level,
         }
@@ -255,14 +256,14 @@ impl Membership {
         self.list_all_labs().map(|lab| &lab.first_descriptor)
     }
 
-    pub(super) fn store_amendment(&mut self, amendment: &Amendment, certificate: &Arc<SponsorCertificate>) {
+    pub(super) fn store_amendment(&mut self, amendment: &Amendment, certificate: &PoolCertificate) {
         (self.settings, self.amendment) = (Arc::new(amendment.clone()), Some(certificate.clone()));
         for lab in self.labs.clone() {
             self.store_lab(Lab::clone(&lab));
         }
     }
 
-    pub(super) fn store_activation(&mut self, certificate: &Arc<SponsorCertificate>) {
+    pub(super) fn store_activation(&mut self, certificate: &PoolCertificate) {
         self.activation = Some(certificate.clone());
         self.generation += 1;
     }

@@ -3,8 +3,10 @@
 //! A list's version has three ranges of digits, so that a list with less authority never outranks one that is derived
 //! from the same base with more. A quorum of labs reserves each version before its list is published.
 
+use std::collections::BTreeSet;
+
 use super::{Lab, Membership, MembershipError, MembershipUpdate, NodeList, NodeState};
-use crate::{Hash, Verifier, hash_object};
+use crate::{Hash, NodeId, Verifier, hash_object};
 
 /// A list that is signed under a reservation has a multiple of this as its version.
 pub const RESERVED_VERSION_STEP: u64 = 100_000_000;
@@ -40,6 +42,17 @@ impl Membership {
         (self.list_labs().filter(|lab| lab.list_nodes().next().is_some()).count() + 3) / 2
     }
 
+    /// Counts the labs of which `nodes` include most directory nodes, or half of them with the first. No partition gives a
+    /// lab to both sides.
+    pub fn count_voting_labs(&self, nodes: &BTreeSet<NodeId>) -> usize {
+        let is_voting = |lab: &&Lab| {
+            let votes = Vec::from_iter(lab.list_directory_nodes().map(|node| nodes.contains(&node)));
+            2 * votes.iter().filter(|&&vote| vote).count() + usize::from(votes.first() == Some(&true))
+                > votes.len()
+        };
+        self.list_labs().filter(is_voting).count()
+    }
+
     /// Returns the number of admissions, removals and amendments since the founding.
     pub fn count_certificates(&self) -> u64 {
         let count_lab_certificates = |lab: &Lab| u64::from(!lab.is_founder()) + u64::from(lab.is_removed());
@@ -47,7 +60,7 @@ impl Membership {
     }
 
     /// Returns an id for the valid and unapplied `update`, if a replaced root key can have signed it: it is a root key
-    /// rotation, or a certificate that needs the signature of such a key. Its bytes do not show when it was signed.
+    /// rotation, or a certificate that fails [`Self::check_certificate_keys`]. Its bytes do not show when it was signed.
     pub fn identify_undated_update(&self, update: &MembershipUpdate, verifier: &Verifier) -> Option<Hash> {
         let id = match update {
             MembershipUpdate::NodeList(list) => {
@@ -55,9 +68,9 @@ impl Membership {
                 let is_rotation = list.rotations.len() > current.rotations.len();
                 is_rotation.then(|| hash_object("jesper.update", &(list.first_root_key, list.get_root_key())))
             }
-            MembershipUpdate::Certificate(certificate) => {
-                let is_current = self.count_current_sponsors(certificate, verifier) >= self.sponsor_count();
-                (!is_current).then(|| hash_object("jesper.update", &certificate.decision))
+            MembershipUpdate::Certificate(_) | MembershipUpdate::ConfirmedProposal(_) => {
+                let is_current = self.check_certificate_keys(update, verifier).is_ok();
+                update.get_decision().filter(|_| !is_current).map(|decision| hash_object("jesper.update", decision))
             }
             MembershipUpdate::Incarnation(_) | MembershipUpdate::KeyRing(_) => None,
         };
@@ -71,7 +84,7 @@ impl Membership {
         verifier: &Verifier,
     ) -> Result<(), MembershipError> {
         match (update, self.identify_undated_update(update, verifier)) {
-            (MembershipUpdate::Certificate(_), Some(_)) => Err(MembershipError::ReplacedSponsorKey),
+            (_, Some(_)) if update.get_decision().is_some() => self.check_certificate_keys(update, verifier),
             (MembershipUpdate::NodeList(list), Some(_))
                 if list.version <= self.require_lab(&list.compute_lab_id())?.get_current_list().version =>
             {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::amendment::AmendmentRank;
+use super::decisions::PoolCertificate;
 use super::{
-    Admission, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
+    Admission, ConfirmedProposal, Decision, MIN_CONFIRMATION_COUNT, PROPOSAL_LEVEL, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
     SponsorCertificate, compute_default_weight_cap, validate_name,
 };
-use crate::{Hash, Incarnation, LabId, Level, Signature, Signed, Verifier, VerifyError, hash_object};
+use crate::{Hash, Incarnation, LabId, Level, Signed, Verifier, VerifyError, hash_object};
 
 /// A node ends its response to a membership request with the update that reaches this size.
 pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
@@ -22,6 +23,23 @@ pub enum MembershipUpdate {
     NodeList(Arc<Signed<NodeList>>),
     Incarnation(Box<Signed<Incarnation>>),
     KeyRing(Arc<Signed<KeyRing>>),
+    ConfirmedProposal(Arc<ConfirmedProposal>),
+}
+
+impl MembershipUpdate {
+    /// Returns the lowest level that can decode the update.
+    pub fn get_level(&self) -> Level {
+        if matches!(self, Self::ConfirmedProposal(_)) { PROPOSAL_LEVEL } else { 5 }
+    }
+
+    /// Returns the sponsors' decision, if this is a certificate.
+    pub fn get_decision(&self) -> Option<&Decision> {
+        match self {
+            Self::Certificate(certificate) => Some(&certificate.decision),
+            Self::ConfirmedProposal(confirmed) => Some(&confirmed.sponsored.proposal.decision),
+            _ => None,
+        }
+    }
 }
 
 /// A summary of a membership, with one entry per lab that changed since the founding.
@@ -42,6 +60,41 @@ pub enum MembershipError {
     MissingSponsors { actual: usize, required: usize },
     #[error("a sponsor has replaced its root key since it signed the certificate, and must sign it again")]
     ReplacedSponsorKey,
+    #[error(
+        "the certificate was signed for level 5, but level {PROPOSAL_LEVEL} is active; propose and sign it again"
+    )]
+    UnconfirmedCertificate,
+    #[error("level {0} is not active")]
+    InactiveLevel(Level),
+    #[error("the pool's level is already {0}")]
+    AlreadyActive(Level),
+    #[error("{actual} labs have voted for the certificate, but {required} are required")]
+    MissingVotes { actual: usize, required: usize },
+    #[error("nodes of {0} labs have confirmed the certificate, but {MIN_CONFIRMATION_COUNT} are required")]
+    MissingConfirmations(usize),
+    #[error("the nodes that have confirmed the certificate are retired")]
+    RetiredConfirmations,
+    #[error(
+        "the pool's labs or settings differ from those at which the certificate was proposed with --without-quorum; propose it again with a current pool.updates"
+    )]
+    OutdatedForcedBase,
+    #[error(
+        "the root key of lab {0} has not signed the node list in the admission; start again with `jesper pool admit` and a lab.toml from before `jesper lab join`"
+    )]
+    UnsignedApplication(String),
+    #[error(
+        "{lost_count} of the first replicas of lab {name} are retired or have a new disk; start again with `jesper pool admit`"
+    )]
+    LostFirstReplicas { name: String, lost_count: usize },
+    #[error(
+        "lab {name} is already removed, and its data is {}; --erase-after can only set its period or extend it",
+        period_seconds.map_or("kept".into(), |seconds| format!("erased after {seconds} s"))
+    )]
+    AlreadyRemoved { name: String, period_seconds: Option<u64> },
+    #[error(
+        "a pool needs at least {MIN_LAB_COUNT} labs with an active node, but {0} would remain; admit another lab before this removal"
+    )]
+    TooFewRemainingLabs(usize),
     #[error("the root key rotation of lab {0} is not derived from its current node list")]
     OutdatedRotation(String),
     #[error("lab {0} has already been admitted with another certificate")]
@@ -93,7 +146,10 @@ impl Membership {
     ) -> Result<bool, MembershipError> {
         let changed_lab = match update {
             MembershipUpdate::Certificate(certificate) => {
-                return self.apply_certificate(certificate, verifier);
+                return self.apply_certificate(PoolCertificate::Level5(certificate.clone()), verifier);
+            }
+            MembershipUpdate::ConfirmedProposal(confirmed) => {
+                return self.apply_certificate(PoolCertificate::Level6(confirmed.clone()), verifier);
             }
             MembershipUpdate::NodeList(list) => self.merge_node_list(list, verifier)?,
             MembershipUpdate::Incarnation(notice) => self.merge_incarnation(notice, verifier)?,
@@ -129,6 +185,8 @@ impl Membership {
                 let changed_lab = if is_usable { merge_signed_ring(lab, ring, verifier)? } else { None };
                 Ok(changed_lab.map(|lab| self.store_lab(lab)).is_some())
             }
+            // A pool that was founded at level 6 has published none, so a cache loses nothing by its omission.
+            MembershipUpdate::Certificate(_) if self.founding_level >= PROPOSAL_LEVEL => Ok(false),
             _ => self.apply_update(update, verifier),
         }))
     }
@@ -159,7 +217,7 @@ impl Membership {
             let (local, remote) =
                 (LabDigest::new(lab), digest.labs.get(&lab.id).copied().unwrap_or_default());
             if !remote.has_admission {
-                updates.extend(lab.admission.clone().map(MembershipUpdate::Certificate));
+                updates.extend(lab.admission.as_ref().map(PoolCertificate::to_update));
             }
             if local.list_hash != remote.list_hash && local.precedence.0 >= remote.precedence.0 {
                 updates.extend(lab.lists.iter().rev().cloned().map(MembershipUpdate::NodeList));
@@ -175,15 +233,15 @@ impl Membership {
                 );
             }
             if !remote.has_removal || local.erasure_period > remote.erasure_period {
-                removals.extend(lab.removal.clone().map(MembershipUpdate::Certificate));
+                removals.extend(lab.removal.as_ref().map(PoolCertificate::to_update));
             }
         }
         updates.append(&mut removals);
         if self.settings().compute_rank() > digest.amendment {
-            updates.extend(self.amendment.clone().map(MembershipUpdate::Certificate));
+            updates.extend(self.amendment.as_ref().map(PoolCertificate::to_update));
         }
         if self.get_active_level() > digest.active_level {
-            updates.extend(self.activation.clone().map(MembershipUpdate::Certificate));
+            updates.extend(self.activation.as_ref().map(PoolCertificate::to_update));
         }
         updates
     }
@@ -206,16 +264,8 @@ impl Membership {
         weight_cap: Option<u64>,
         site: Option<&str>,
     ) -> Result<Decision, MembershipError> {
-        site.map_or(Ok(()), |site| validate_name("site", site))?;
-        list.validate()?;
-        let id = list.compute_lab_id();
-        if self.list_all_labs().any(|lab| lab.id == id || lab.name == list.name) {
-            return Err(MembershipError::Duplicate { kind: "lab", name: list.name });
-        }
-        if !list.nodes.iter().any(|node| node.is_active()) {
-            return Err(MembershipError::NoActiveNode(list.name));
-        }
-        let labs = self.select_first_replicas((&id, site));
+        self.check_applicant(&list, site)?;
+        let labs = self.select_first_replicas((&list.compute_lab_id(), site));
         let replicas = Vec::from_iter(labs.iter().map(|nodes| nodes[0]));
         let first_replicas =
             replicas.try_into().map_err(|found: Vec<_>| MembershipError::TooFewLabs(found.len() + 1))?;
@@ -232,6 +282,19 @@ impl Membership {
             Some(site) => Decision::AdmitInSite { site: site.into(), admission },
             None => Decision::Admit(admission),
         })
+    }
+
+    pub(super) fn check_applicant(&self, list: &NodeList, site: Option<&str>) -> Result<(), MembershipError> {
+        site.map_or(Ok(()), |site| validate_name("site", site))?;
+        list.validate()?;
+        let id = list.compute_lab_id();
+        if self.list_all_labs().any(|lab| lab.id == id || lab.name == list.name) {
+            return Err(MembershipError::Duplicate { kind: "lab", name: list.name.clone() });
+        }
+        if !list.nodes.iter().any(|node| node.is_active()) {
+            return Err(MembershipError::NoActiveNode(list.name.clone()));
+        }
+        Ok(())
     }
 
     /// Fails unless the first replicas of `admission` are in the labs that [`Self::propose_admission`] selects, with their
@@ -254,81 +317,6 @@ impl Membership {
                     .count()
                     <= 1;
         if is_valid { Ok(()) } else { Err(MembershipError::OutdatedFirstReplicas) }
-    }
-
-    /// Verifies each signature that `certificate` has, under any past or present root key of its sponsor.
-    /// A published certificate therefore stays valid through later rotations and removals.
-    pub fn verify_sponsors(
-        &self,
-        certificate: &SponsorCertificate,
-        verifier: &Verifier,
-    ) -> Result<(), MembershipError> {
-        for (sponsor, signature) in &certificate.signatures {
-            let mut root_keys = self.require_lab(sponsor)?.get_current_list().list_root_keys();
-            if !root_keys.any(|key| verifier.verify_detached(&key, &certificate.decision, signature).is_ok())
-            {
-                return Err(VerifyError::InvalidSignature("sponsor certificate").into());
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the number of sponsors whose present root key has signed `certificate`.
-    pub fn count_current_sponsors(&self, certificate: &SponsorCertificate, verifier: &Verifier) -> usize {
-        let is_current = |(sponsor, signature): &(&LabId, &Signature)| {
-            self.get_lab(sponsor).is_some_and(|lab| {
-                let root_key = lab.get_current_list().get_root_key();
-                verifier.verify_detached(&root_key, &certificate.decision, signature).is_ok()
-            })
-        };
-        certificate.signatures.iter().filter(is_current).count()
-    }
-
-    fn apply_certificate(
-        &mut self,
-        certificate: &Arc<SponsorCertificate>,
-        verifier: &Verifier,
-    ) -> Result<bool, MembershipError> {
-        let (actual, required) = (certificate.signatures.len(), self.sponsor_count());
-        if actual < required {
-            return Err(MembershipError::MissingSponsors { actual, required });
-        }
-        self.verify_sponsors(certificate, verifier)?;
-        let changed_lab = match &certificate.decision {
-            Decision::Admit(admission)
-            | Decision::AdmitInSite { admission, .. }
-            | Decision::AdmitWithIncarnations { admission, .. } => {
-                let site = certificate.decision.get_site();
-                site.map_or(Ok(()), |site| validate_name("site", site))?;
-                admission.lab.validate()?;
-                let lab = Lab::new(admission, site, Some(certificate.clone()));
-                match self.get_lab(&lab.id).map(|known| &known.admission) {
-                    Some(Some(known)) if known.decision == certificate.decision => Ok(None),
-                    Some(_) => Err(MembershipError::AlreadyAdmitted(lab.name)),
-                    None if lab.first_descriptor.has_distinct_labs() => Ok(Some(lab)),
-                    None => Err(MembershipError::InvalidFirstReplicas(lab.name)),
-                }
-            }
-            Decision::Remove(id) | Decision::RemoveAndErase { lab: id, .. } => {
-                let period = certificate.decision.get_erasure_period();
-                let is_new = |lab: &&Lab| !lab.is_removed() || period > lab.get_erasure_period();
-                Ok(Some(self.require_lab(id)?).filter(is_new).cloned().map(|mut lab| {
-                    lab.removal = Some(certificate.clone());
-                    lab.rebuild_nodes();
-                    lab
-                }))
-            }
-            Decision::Amend(amendment) => {
-                amendment.validate()?;
-                let is_higher = amendment.compute_rank() > self.settings().compute_rank();
-                return Ok(is_higher.then(|| self.store_amendment(amendment, certificate)).is_some());
-            }
-            Decision::Activate(level) => {
-                let is_higher = *level > self.get_active_level();
-                return Ok(is_higher.then(|| self.store_activation(certificate)).is_some());
-            }
-        }?;
-        Ok(changed_lab.map(|lab| self.store_lab(lab)).is_some())
     }
 
     fn merge_node_list(

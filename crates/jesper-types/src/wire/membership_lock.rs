@@ -1,8 +1,11 @@
 //! The messages that order the changes of a lab's node list, and of the set of labs.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, MembershipUpdate, PublicKey};
+use crate::{Hash, MembershipUpdate, NodeId, PublicKey, Signature, SponsoredProposal};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LockAction {
@@ -21,6 +24,23 @@ pub enum LockAction {
     /// Durably applies a certificate, or a node list and its key ring, unless a later change has a reservation.
     Publish(Vec<MembershipUpdate>),
     Release,
+    /// `authorization` is from [`crate::authorize_publisher`] for the caller's lab.
+    Propose {
+        proposal: Arc<SponsoredProposal>,
+        authorization: Signature,
+        step: ProposalStep,
+    },
+}
+
+/// `base` is the caller's [`crate::Membership::compute_decision_hash`]. A node with another one answers `LockConflict`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ProposalStep {
+    /// Locks the set of labs.
+    Lock,
+    /// Durably reserves the next position for the decision. Answered by `Vote`.
+    Vote { base: Hash },
+    /// Answered by `Confirmation`.
+    Confirm { base: Hash, votes: BTreeMap<NodeId, Signature> },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

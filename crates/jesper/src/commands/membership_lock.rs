@@ -23,7 +23,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 pub struct MembershipLock {
     token: u64,
     /// Authorizes a caller other than the lab's root key.
-    update: Option<MembershipUpdate>,
+    action: Option<LockAction>,
     is_forced: bool,
     holder: Option<Publisher>,
 }
@@ -31,12 +31,17 @@ pub struct MembershipLock {
 impl MembershipLock {
     /// The lock of the lab whose root key the publisher has.
     pub fn for_root_key() -> Self {
-        Self { token: rand::random(), update: None, is_forced: false, holder: None }
+        Self { token: rand::random(), action: None, is_forced: false, holder: None }
     }
 
     /// The lock that covers `update`. With `is_forced`, the command continues without it after the timeout.
     pub fn for_update(update: MembershipUpdate, is_forced: bool) -> Self {
-        Self { token: rand::random(), update: Some(update), is_forced, holder: None }
+        Self::for_action(LockAction::AcquireForUpdate(update), is_forced)
+    }
+
+    /// As [`Self::for_update`], for the lock that `action` acquires.
+    pub fn for_action(action: LockAction, is_forced: bool) -> Self {
+        Self { token: rand::random(), action: Some(action), is_forced, holder: None }
     }
 
     /// Acquires or extends the lock, and returns the publisher. Another command can have held
@@ -44,8 +49,8 @@ impl MembershipLock {
     pub async fn acquire(&mut self, mut publisher: Publisher) -> Result<Publisher> {
         let (start, mut has_warned) = (Instant::now(), false);
         loop {
-            let action = match &self.update {
-                Some(update) => LockAction::AcquireForUpdate(update.clone()),
+            let action = match &self.action {
+                Some(action) => action.clone(),
                 None => LockAction::Acquire { is_preemptive: start.elapsed() >= LEASE_DURATION },
             };
             let attempt_start = Instant::now();

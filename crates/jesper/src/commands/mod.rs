@@ -27,6 +27,7 @@ mod pool;
 mod pool_activation;
 mod pool_amendment;
 mod pool_merge;
+mod pool_publication;
 mod pool_settings;
 mod publication;
 mod put;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use jesper_admin::{AdminError, CertificateFile};
-use jesper_types::{Verifier, read_toml};
+use jesper_types::read_toml;
 use serde_json::json;
 
 use crate::context::Context;
@@ -23,18 +23,17 @@ pub async fn merge_certificates(paths: &[PathBuf], output: &Path, context: &Cont
     let mut merged: CertificateFile = read_toml(&paths[0])?;
     for path in paths {
         let pool = membership.as_ref().map_or(merged.pool, |membership| membership.pool_id());
-        let certificate = CertificateFile::load(path, pool)?.certificate;
+        let file = CertificateFile::load(path, pool)?;
         ensure!(
-            certificate.decision == merged.certificate.decision,
+            file.has_same_proposal(&merged),
             "{} and {} hold different decisions; every sponsor must sign a copy of one proposal",
             paths[0].display(),
             path.display()
         );
         if let Some(membership) = &membership {
-            let result = membership.verify_sponsors(&certificate, &Verifier::new(pool));
-            result.with_context(|| format!("invalid file {}", path.display()))?;
+            file.verify_sponsors(membership).with_context(|| format!("invalid file {}", path.display()))?;
         }
-        merged.certificate.signatures.extend(certificate.signatures);
+        merged.certificate.signatures.extend(file.certificate.signatures);
     }
     merged.save(output)?;
     let (signature_count, required_count) =

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use jesper_admin::LabFile;
 use jesper_client::{LabSurvey, Publisher, RecordClient, ReservationOutcome};
 use jesper_types::wire::VersionClaim;
-use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate, NodeList, Verifier};
+use jesper_types::{Lab, Membership, MembershipError, NodeList, Verifier};
 
 use super::membership_lock::MembershipLock;
 use crate::exit::ExitCode;
@@ -177,19 +177,6 @@ pub async fn check_rotation(publisher: &Publisher, known: &Membership, list: &No
         require_own_nodes(&publisher.query_lab_membership(known, true).await?, list)?;
     }
     Ok(())
-}
-
-/// Publishes a certificate that merges with every other one, and fails unless a quorum of labs holds it.
-pub async fn publish_unordered_update(
-    publisher: &Publisher,
-    update: MembershipUpdate,
-    known: &Membership,
-) -> Result<()> {
-    require_lab_count(
-        publisher.publish_updates(vec![update]).await?,
-        known.compute_lab_quorum(),
-        "hold the certificate",
-    )
 }
 
 /// Fails with the nodes' reason unless a quorum of labs has accepted a request.

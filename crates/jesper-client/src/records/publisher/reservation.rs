@@ -6,7 +6,7 @@ use jesper_types::wire::{LockAction, Refusal, Request, Response, VersionClaim, V
 use jesper_types::{LabId, MembershipUpdate, RESERVED_VERSION_STEP};
 
 use super::lock::list_accepting_nodes;
-use super::{NodeResult, Publisher, count_voting_labs};
+use super::{NodeResult, Publisher};
 use crate::NodeOutcome;
 
 /// Bounds how many versions a command skips for the reservation that a single lab reports.
@@ -53,7 +53,7 @@ impl Publisher {
         self.summarize_results(self.call_all_nodes(&request).await)
     }
 
-    fn summarize_results(&self, results: Vec<NodeResult>) -> ReservationOutcome {
+    pub(super) fn summarize_results(&self, results: Vec<NodeResult>) -> ReservationOutcome {
         let nodes = list_accepting_nodes(&results).collect();
         let (mut conflicts, mut is_outdated, mut refusal) =
             (BTreeMap::<LabId, VersionReservation>::new(), false, None);
@@ -73,7 +73,7 @@ impl Publisher {
         let mut conflicts = Vec::from_iter(conflicts.into_values());
         conflicts.sort_by_key(|granted| std::cmp::Reverse(granted.version));
         let (accepting_lab_count, quorum) =
-            (count_voting_labs(&self.voters, &nodes), self.voters.compute_lab_quorum());
+            (self.voters.count_voting_labs(&nodes), self.voters.compute_lab_quorum());
         ReservationOutcome { accepting_lab_count, quorum, conflicts, is_outdated, refusal }
     }
 }

@@ -66,6 +66,12 @@ impl Core {
         let first = updates.first().filter(|_| updates.len() <= MAX_PUBLISHED_UPDATES);
         let first =
             first.ok_or_else(|| Refusal::Invalid("a publication must have one or two updates".into()))?;
+        // The votes have ordered it.
+        if let [MembershipUpdate::ConfirmedProposal(_)] = updates[..] {
+            self.context.budgets.work_shares.add_work(estimate_verification_us(&updates));
+            let result = self.gossip.publish_membership(&mut self.context, updates);
+            return result.map(|()| Response::Done).map_err(|error| Refusal::Invalid(error.to_string()));
+        }
         let (claim, is_applied) = self.verify_signed_claim(first)?;
         if let Some(granted) = claim.find_conflict(&self.context, is_applied) {
             return Ok(Response::VersionReserved(granted));
@@ -106,6 +112,10 @@ impl Core {
                     *current == list.payload,
                 )
             }
+            // Its publication would not end the reservation.
+            MembershipUpdate::Certificate(certificate) if is_new && !membership.needs_position(&certificate.decision) => {
+                return Err(Refusal::Invalid("an activation or an erasure period has no version".into()));
+            }
             MembershipUpdate::Certificate(certificate) => {
                 let (version, holder) = (
                     membership.count_certificates() + 1,
@@ -118,7 +128,7 @@ impl Core {
         Ok((Claim { scope, reservation, is_signed: true, discards_rotation: false }, is_applied))
     }
 
-    fn require_recovered_reservations(&mut self) -> Result<(), Refusal> {
+    pub(super) fn require_recovered_reservations(&mut self) -> Result<(), Refusal> {
         self.gossip.poll_reservation_recovery(&self.context).then_some(()).ok_or(Refusal::CatchingUp)
     }
 
