@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use jesper_client::ProposalRequest;
 use jesper_types::{
-    ConfigError, Decision, FileMode, Hash, LabId, Membership, MembershipError, PROPOSAL_LEVEL, PoolId, Proposal,
-    SecretKey, Signature, SponsorCertificate, SponsoredProposal, Verifier, authorize_publisher, hex_encoding,
-    read_toml, verify_application, write_toml,
+    ConfigError, Decision, FileMode, Hash, LabId, Membership, MembershipError, PROPOSAL_LEVEL, PoolId,
+    Proposal, SecretKey, Signature, SponsorCertificate, SponsoredProposal, Verifier, authorize_publisher,
+    hex_encoding, read_toml, verify_application, write_toml,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,8 @@ impl CertificateFile {
 
     /// Returns whether the sponsors of both files sign the same bytes.
     pub fn has_same_proposal(&self, other: &Self) -> bool {
-        self.certificate.decision == other.certificate.decision && self.build_proposal() == other.build_proposal()
+        self.certificate.decision == other.certificate.decision
+            && self.build_proposal() == other.build_proposal()
     }
 
     /// Fails unless the file has the format of the active level, and its decision can be the next one.
@@ -81,7 +82,8 @@ impl CertificateFile {
 
     /// Verifies the signatures that the file has, and returns the number of those by current root keys.
     pub fn verify_sponsors(&self, membership: &Membership) -> Result<usize, MembershipError> {
-        let (SponsorCertificate { signatures, decision }, verifier) = (&self.certificate, Verifier::new(self.pool));
+        let (SponsorCertificate { signatures, decision }, verifier) =
+            (&self.certificate, Verifier::new(self.pool));
         Ok(match self.build_proposal() {
             Some(proposal) => {
                 membership.verify_sponsors(signatures, &proposal, &verifier)?;
@@ -99,7 +101,11 @@ impl CertificateFile {
         let signatures = self.certificate.signatures.clone();
         Some(ProposalRequest {
             proposal: Arc::new(SponsoredProposal { signatures, proposal: self.build_proposal()? }),
-            authorization: authorize_publisher(&self.pool, &SecretKey::from_seed(self.publication_seed?), lab),
+            authorization: authorize_publisher(
+                &self.pool,
+                &SecretKey::from_seed(self.publication_seed?),
+                lab,
+            ),
         })
     }
 

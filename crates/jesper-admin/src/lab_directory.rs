@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 
 use jesper_types::{
     DataKey, DataKeys, FileMode, Generation, Hash, Lab, LabId, Membership, NO_POOL, NodeList,
-    OFFLINE_VERSION_STEP, PoolConfig, PublicKey, Scope, SecretKey, Verifier,
-    compute_next_version, get_parent_directory, get_updates_path, read_toml, write_toml,
+    OFFLINE_VERSION_STEP, PoolConfig, PublicKey, Scope, SecretKey, Verifier, compute_next_version,
+    get_parent_directory, get_updates_path, read_toml, write_toml,
 };
 use serde::{Deserialize, Serialize};
 

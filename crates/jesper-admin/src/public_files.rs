@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use jesper_types::{
     ConfigError, FileMode, GenerationId, Hash, KeyRing, Lab, LabSites, MembershipError, MembershipUpdate,
-    NO_POOL, NodeList, PoolConfig, PoolId, PoolSettings, Signable, Signature, Signed,
-    Verifier, read_toml, write_toml,
+    NO_POOL, NodeList, PoolConfig, PoolId, PoolSettings, Signable, Signature, Signed, Verifier, read_toml,
+    write_toml,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};

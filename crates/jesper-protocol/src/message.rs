@@ -60,6 +60,10 @@ pub enum PeerMessage {
     Distribution(DistributionMessage),
     /// Precedes the report that answers a probe, and repeats that probe's `sent_at`.
     ProbeEcho(jesper_types::Timestamp),
+    /// To a directory node: the sender would erase this removed lab's data, whose period is that many seconds.
+    ErasureRequest(jesper_types::LabId, u64),
+    /// The period has also ended at the sender, which votes for no extension of it.
+    ErasureApproval(jesper_types::LabId, u64),
     /// Stays the last variant, because no release sends it.
     NextLevel(test_hooks::NextLevelValue),
 }
@@ -425,6 +429,8 @@ impl PeerMessage {
         match self {
             Self::NextLevel(_) => test_hooks::NextLevelValue::LEVEL,
             Self::ProbeEcho(_)
+            | Self::ErasureRequest(..)
+            | Self::ErasureApproval(..)
             | Self::Shard(_, ShardMessage::RetirementAges(_))
             | Self::Gossip(GossipMessage::Seals(_)) => 6,
             Self::Gossip(GossipMessage::Membership(updates)) => {

@@ -73,6 +73,7 @@ pub enum Rule {
     HonorVersionReservation,
     RequireUpdateReports,
     VerifyProposalVotes,
+    ApproveErasure,
     RecoverReservations,
     WorkShares,
     ReserveGossipRequests,

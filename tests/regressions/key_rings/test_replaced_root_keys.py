@@ -13,9 +13,9 @@ def rotate_after_backup(pool, lab):
     return f"{lab}-backup"
 
 
-def sign_removal_with_backups(pool, is_control):
+def sign_removal_with_backups(pool, is_control, *options):
     backups = [rotate_after_backup(pool, lab) for lab in ("lab0", "lab1")]
-    pool.run_admin("lab0" if is_control else backups[0], "pool", "remove", "lab6", "-o", "removal.toml", "--offline")
+    pool.run_admin("lab0" if is_control else backups[0], "pool", "remove", "lab6", "-o", "removal.toml", "--offline", *options)
     if not is_control:
         pool.run_admin(backups[1], "pool", "sign", "removal.toml", "--offline")
 
@@ -39,7 +39,7 @@ def test_outdated_nodes_spread_removal_by_replaced_keys(is_control):
         pool.found_pool(7, 1, "--sponsor-count=2")
         absent_nodes = ["lab4.n0", "lab5.n0"]
         pool.stop_nodes(absent_nodes)
-        sign_removal_with_backups(pool, is_control)
+        sign_removal_with_backups(pool, is_control, "--without-quorum")
         other_nodes, root_key = list(pool.processes), read_root_key(pool.root / "lab1")
         pool.stop_nodes(other_nodes)
         pool.start_nodes(absent_nodes)

@@ -344,6 +344,8 @@ fn get_root_signer(update: &MembershipUpdate) -> Option<(LabId, PublicKey)> {
     match update {
         MembershipUpdate::NodeList(list) => Some((list.compute_lab_id(), list.get_root_key())),
         MembershipUpdate::KeyRing(ring) => Some((ring.lab, ring.root_key)),
-        MembershipUpdate::Certificate(_) | MembershipUpdate::ConfirmedProposal(_) | MembershipUpdate::Incarnation(_) => None,
+        MembershipUpdate::Certificate(_)
+        | MembershipUpdate::ConfirmedProposal(_)
+        | MembershipUpdate::Incarnation(_) => None,
     }
 }

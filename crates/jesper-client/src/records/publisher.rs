@@ -263,7 +263,9 @@ impl LabSurvey {
 }
 
 fn is_vote_request(request: &Request) -> bool {
-    let Request::LockMembership { action: LockAction::Propose { step, .. }, .. } = request else { return false };
+    let Request::LockMembership { action: LockAction::Propose { step, .. }, .. } = request else {
+        return false;
+    };
     !matches!(step, ProposalStep::Lock)
 }
 

@@ -12,7 +12,6 @@ use jesper_types::{
 use super::{Core, invitations::Invitations, removed_labs::is_erased};
 use crate::{
     MILLISECOND, SECOND,
-    gossip::GossipMessage,
     message::{LineageRequest, PeerMessage},
     shard::LocalShard,
 };

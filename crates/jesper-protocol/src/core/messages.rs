@@ -67,6 +67,8 @@ impl Core {
                     context.peers.pacing.record_round_trip(from, round_trip, context.now);
                 }
             }
+            PeerMessage::ErasureRequest(lab, period) => self.handle_erasure_request(from, lab, period),
+            PeerMessage::ErasureApproval(lab, period) => self.erasures.add_approval(from, lab, period),
             PeerMessage::Lease(message) => context.handle_lease_message(from, message),
             PeerMessage::RepairScan(message) => {
                 self.damaged_store.handle_message(context, &self.gossip, from, message)

@@ -61,6 +61,7 @@ pub struct Core {
     inbox: Vec<(NodeId, PeerMessage)>,
     deferred_input: deferred_input::DeferredInput,
     membership_locks: membership_locks::MembershipLocks,
+    erasures: removed_labs::PendingErasures,
     waiting_audits: prefetch::WaitingAudits,
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
@@ -107,6 +108,7 @@ impl Core {
             large_values: large_values::LargeValues::new(node, clocks.wall),
             change_waiters: Default::default(),
             head_exchange: Default::default(),
+            erasures: Default::default(),
             shards: BTreeMap::new(),
             inbox: Vec::new(),
             deferred_input: Default::default(),

@@ -26,10 +26,10 @@ use borsh::BorshSerialize;
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{Evidence, LabId, NodeId, Timestamp};
 
-pub(crate) use self::message::send_updates;
 use self::evidence_set::EvidenceSet;
 use self::membership::{ForwardedMembership, UpdateReports};
 use self::message::send_batches;
+pub(crate) use self::message::send_updates;
 use self::overlay::{Group, Overlay};
 use self::reservations::ReservationRecovery;
 use self::sizes::SizeTable;

@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 use jesper_protocol::{PeerMessage, message::LeaseMessage};
 use jesper_store::MemoryDisk;
 use jesper_types::{
-    Amendment, Decision, KeyRange, MembershipUpdate, NodeState, SponsorCertificate, Succession,
+    Amendment, Decision, KeyRange, NodeState, Succession,
     wire::{Request, Response},
 };
 
@@ -76,11 +76,9 @@ pub fn shorten_grace_before_retirement(
     partition_nodes(simulation, &isolated);
     let mut amendment = Amendment { number: 1, ..simulation.membership.settings().clone() };
     amendment.limits.repair_grace_ms = 1000;
-    let mut certificate = SponsorCertificate::new(Decision::Amend(amendment.into()));
-    for lab in &simulation.pool.labs {
-        certificate.add_signature(&simulation.membership.pool_id(), lab.id, &lab.root_key);
-    }
-    let update = MembershipUpdate::Certificate(certificate.into());
+    let update = simulation
+        .pool
+        .confirm_proposal(simulation.pool.sponsor_decision(Decision::Amend(amendment.into()), None));
     Arc::make_mut(&mut simulation.membership)
         .apply_update(&update, &simulation.verifier)
         .expect("the amendment is valid");

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use jesper_types::{Decision, MembershipUpdate, SponsorCertificate};
+use jesper_types::{Decision, SponsoredProposal, wire::Request};
 
 use super::Roles;
+use super::proposals::{collect_votes, confirm_with_votes};
 use crate::{
     checkers::{CheckResult, ensure},
     config::Config,
+    network::Endpoint,
     scheduler::SECOND,
     simulation::Simulation,
 };
@@ -16,12 +18,20 @@ const PERIOD_SECONDS: u64 = 100;
 const PERIOD: u64 = PERIOD_SECONDS * SECOND;
 const YEAR: u64 = 365 * 86_400 * SECOND;
 
-pub(super) const SCENARIOS: &[super::Scenario] =
-    list_scenarios![erase_removed_lab_after_uptime after use_frequent_audits];
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    erase_removed_lab_after_uptime after use_frequent_audits,
+    extend_period_without_replicas after use_fourteen_labs,
+    withhold_extension_of_period after use_frequent_audits,
+    extend_period_after_erasure after use_frequent_audits
+];
 
 fn use_frequent_audits(config: &mut Config) {
     config.node_counts.resize(8, 1);
     (config.limits.audit_interval_ms, config.limits.repair_grace_ms) = (200, 1000);
+}
+
+fn use_fourteen_labs(config: &mut Config) {
+    config.node_counts.resize(14, 1);
 }
 
 /// Every wall clock jumps past the period, and one replica is down for most of it. That replica keeps its copy for as
@@ -30,21 +40,7 @@ pub fn erase_removed_lab_after_uptime(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    let lab = simulation.pool.labs[0].id;
-    let mut certificate =
-        SponsorCertificate::new(Decision::RemoveAndErase { lab, period_seconds: PERIOD_SECONDS });
-    for sponsor in &simulation.pool.labs {
-        certificate.add_signature(&simulation.membership.pool_id(), sponsor.id, &sponsor.root_key);
-    }
-    for index in writers {
-        simulation.crash_node(index, true);
-        simulation.nodes[index].is_destroyed = true;
-    }
-    Arc::make_mut(&mut simulation.membership)
-        .apply_update(&MembershipUpdate::Certificate(certificate.into()), &simulation.verifier)
-        .expect("the removal is valid");
-    simulation.publish_membership(replicas[0]);
-    simulation.run_for(5 * SECOND)?;
+    remove_first_lab(simulation, Roles { writers, replicas })?;
     simulation.nodes.iter_mut().for_each(|node| node.clock_offset = YEAR as i64);
     simulation.crash_node(replicas[0], true);
     simulation.run_for(PERIOD - 10 * SECOND)?;
@@ -68,6 +64,75 @@ pub fn erase_removed_lab_after_uptime(
     simulation.run_for(PERIOD / 2)?;
     // A learner, which stood in for the replica that was down, can have copied the shard too.
     require_holders(simulation, &Vec::from_iter(0..simulation.nodes.len()), &[])
+}
+
+/// The other labs extend the period while all five replicas are cut off, which they remain beyond its former end.
+pub fn extend_period_without_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    remove_first_lab(simulation, roles)?;
+    let (_, others): (Vec<_>, Vec<_>) =
+        list_running_nodes(simulation).into_iter().partition(|index| roles.replicas.contains(index));
+    let [inside, outside] =
+        [&roles.replicas[..], &others].map(|side| Vec::from_iter(side.iter().copied().map(Endpoint::Node)));
+    simulation.block_links(&inside, &outside);
+    simulation.block_links(&outside, &inside);
+    let extension = sponsor_extension(simulation, 3);
+    let votes = collect_votes(simulation, &extension, &others)?;
+    let certificate = confirm_with_votes(simulation, &extension, &votes, &others)?;
+    ensure!(certificate.is_some(), Convergence, "the extension has no certificate");
+    simulation.submit_request(others[0], Request::PublishMembership(Vec::from_iter(certificate)));
+    simulation.run_for(3 * PERIOD / 2)?;
+    require_holders(simulation, &roles.replicas, &roles.replicas)?;
+    simulation.heal_network();
+    simulation.run_for(PERIOD)?;
+    require_holders(simulation, &roles.replicas, &roles.replicas)?;
+    simulation.run_for(PERIOD)?;
+    require_holders(simulation, &roles.replicas, &[])
+}
+
+/// An extension has its votes, and every node loses power. Its certificate is published only after the former period.
+pub fn withhold_extension_of_period(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    remove_first_lab(simulation, roles)?;
+    let (extension, indexes) = (sponsor_extension(simulation, 3), list_running_nodes(simulation));
+    let votes = collect_votes(simulation, &extension, &indexes)?;
+    indexes.iter().try_for_each(|&index| simulation.restart_immediately(index))?;
+    simulation.run_for(3 * PERIOD / 2)?;
+    let certificate = confirm_with_votes(simulation, &extension, &votes, &indexes)?;
+    ensure!(certificate.is_some(), Convergence, "the extension has no certificate");
+    require_holders(simulation, &roles.replicas, &roles.replicas)
+}
+
+/// An extension that comes too late must not be confirmed.
+pub fn extend_period_after_erasure(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    remove_first_lab(simulation, roles)?;
+    simulation.run_for(PERIOD + 10 * SECOND)?;
+    require_holders(simulation, &roles.replicas, &[])?;
+    let (extension, indexes) = (sponsor_extension(simulation, 3), list_running_nodes(simulation));
+    let votes = collect_votes(simulation, &extension, &indexes)?;
+    let certificate = confirm_with_votes(simulation, &extension, &votes, &indexes)?;
+    ensure!(certificate.is_none(), Retention, "the period of erased data is extended");
+    Ok(())
+}
+
+fn remove_first_lab(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let update = simulation.pool.confirm_proposal(sponsor_extension(simulation, 1));
+    for index in writers {
+        simulation.crash_node(index, true);
+        simulation.nodes[index].is_destroyed = true;
+    }
+    Arc::make_mut(&mut simulation.membership)
+        .apply_update(&update, &simulation.verifier)
+        .expect("the removal is valid");
+    simulation.publish_membership(replicas[0]);
+    simulation.run_for(5 * SECOND)
+}
+
+fn sponsor_extension(simulation: &Simulation, period_count: u64) -> SponsoredProposal {
+    let (lab, period_seconds) = (simulation.pool.labs[0].id, period_count * PERIOD_SECONDS);
+    simulation.pool.sponsor_decision(Decision::RemoveAndErase { lab, period_seconds }, None)
+}
+
+fn list_running_nodes(simulation: &Simulation) -> Vec<usize> {
+    simulation.list_cores().map(|(index, _)| index).collect()
 }
 
 /// Requires that exactly the nodes `expected` among `indexes` store a shard of lab 0.

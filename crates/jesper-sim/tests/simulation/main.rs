@@ -198,6 +198,8 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::HonorVersionReservation => (Some("publish_after_later_reservation"), Property::Convergence),
         Rule::RecoverReservations => (Some("publish_after_disk_replacements"), Property::Convergence),
         Rule::RequireUpdateReports => (Some("spread_rotation_by_reports"), Property::Convergence),
+        Rule::VerifyProposalVotes => (Some("publish_competing_removals"), Property::Authenticity),
+        Rule::ApproveErasure => (Some("extend_period_without_replicas"), Property::Retention),
         Rule::AgeQuorum => (Some("report_false_ages"), Property::Retention),
         Rule::AdoptAges => (Some("replace_all_nodes_within_retention_period"), Property::Convergence),
         Rule::RereadRetention => (Some("extend_period_during_pass"), Property::Retention),

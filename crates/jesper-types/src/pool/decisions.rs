@@ -48,7 +48,9 @@ impl Membership {
                 }
                 match lab.get_erasure_period() {
                     period if decision.get_erasure_period() > period => Ok(()),
-                    period_seconds => Err(MembershipError::AlreadyRemoved { name: lab.name.clone(), period_seconds }),
+                    period_seconds => {
+                        Err(MembershipError::AlreadyRemoved { name: lab.name.clone(), period_seconds })
+                    }
                 }
             }
             Decision::Amend(amendment) => self.check_next_amendment(amendment),
@@ -73,7 +75,9 @@ impl Membership {
     pub fn find_certificate(&self, decision: &Decision) -> Option<MembershipUpdate> {
         let lab_certificates = self.list_all_labs().flat_map(|lab| [&lab.admission, &lab.removal]);
         let mut certificates = lab_certificates.chain([&self.amendment, &self.activation]).flatten();
-        certificates.find(|certificate| certificate.get_decision() == decision).map(PoolCertificate::to_update)
+        certificates
+            .find(|certificate| certificate.get_decision() == decision)
+            .map(PoolCertificate::to_update)
     }
 
     /// Verifies each of `signatures`, under any past or present root key of its sponsor.
@@ -159,14 +163,18 @@ impl Membership {
             PoolCertificate::Level5(_) if self.founding_level >= PROPOSAL_LEVEL => {
                 return Err(MembershipError::UnconfirmedCertificate);
             }
-            PoolCertificate::Level5(signed) => self.require_sponsors(&signed.signatures, decision, verifier)?,
+            PoolCertificate::Level5(signed) => {
+                self.require_sponsors(&signed.signatures, decision, verifier)?
+            }
             PoolCertificate::Level6(confirmed) => {
                 self.verify_confirmed_proposal(confirmed, verifier)?;
                 match (decision.get_admission(), decision.get_removed_lab()) {
                     (Some(admission), _) if self.get_lab(&admission.lab.compute_lab_id()).is_none() => {
                         self.check_applicant(&admission.lab, decision.get_site())?
                     }
-                    (_, Some(id)) if self.removes_member(decision) => self.check_remaining_labs(&id, |_| true)?,
+                    (_, Some(id)) if self.removes_member(decision) => {
+                        self.check_remaining_labs(&id, |_| true)?
+                    }
                     _ => {}
                 }
             }
@@ -223,7 +231,11 @@ impl Membership {
         signatures.len() - signatures.iter().filter(is_replaced).count()
     }
 
-    fn check_remaining_labs(&self, removed: &LabId, is_counted: fn(&Lab) -> bool) -> Result<(), MembershipError> {
+    fn check_remaining_labs(
+        &self,
+        removed: &LabId,
+        is_counted: fn(&Lab) -> bool,
+    ) -> Result<(), MembershipError> {
         match self.list_labs().filter(|lab| lab.id != *removed && is_counted(lab)).count() {
             MIN_LAB_COUNT.. => Ok(()),
             remaining_count => Err(MembershipError::TooFewRemainingLabs(remaining_count)),
@@ -239,11 +251,14 @@ impl Membership {
         }
         self.check_applicant(&admission.lab, decision.get_site())?;
         if !(1..=MAX_WEIGHT_CAP).contains(&admission.weight_cap) {
-            let reason = format!("weight_cap is {}, outside the range 1..={MAX_WEIGHT_CAP}", admission.weight_cap);
+            let reason =
+                format!("weight_cap is {}, outside the range 1..={MAX_WEIGHT_CAP}", admission.weight_cap);
             return Err(MembershipError::InvalidSettings(reason));
         }
         let descriptor = admission.build_first_descriptor(decision.get_incarnations());
-        if !descriptor.has_distinct_labs() || !admission.first_replicas.iter().all(|node| self.is_known_node(node)) {
+        if !descriptor.has_distinct_labs()
+            || !admission.first_replicas.iter().all(|node| self.is_known_node(node))
+        {
             return Err(MembershipError::InvalidFirstReplicas(name));
         }
         let lost_replicas = descriptor.replicas.iter().filter(|replica| {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use super::{
-    DEFAULT_NODE_WEIGHT, Membership, MembershipUpdate, NodeEntry, NodeList, NodeState, PoolConfig,
-    PoolSettings, Principal, Scope, UserEntry,
+    ConfirmedProposal, DEFAULT_NODE_WEIGHT, Decision, MAX_CONFIRMATION_COUNT, Membership, MembershipUpdate,
+    NO_POOL, NodeEntry, NodeList, NodeState, PoolConfig, PoolSettings, Principal, Proposal, Scope,
+    SponsoredProposal, UserEntry,
 };
 use crate::{LabId, Level, NodeId, PoolId, SecretKey, ShardId, Signed, Witness, hash_object};
 
@@ -59,6 +60,38 @@ impl GeneratedPool {
     pub fn at_level(self, level: Level) -> Self {
         let config = self.config.found_again_at_level(level).expect("labs and settings are valid");
         Self { membership: Membership::new(&config), config, labs: self.labs }
+    }
+
+    /// Returns `decision` with the signatures of all labs. Its publication key is the root key of the first lab.
+    /// An admission needs the `applicant`.
+    pub fn sponsor_decision(
+        &self,
+        decision: Decision,
+        applicant: Option<&GeneratedLab>,
+    ) -> SponsoredProposal {
+        self.sponsor_proposal(Proposal {
+            decision,
+            application: applicant.map(|lab| lab.root_key.sign(&NO_POOL, lab.list.clone()).signature),
+            publication_key: self.labs[0].root_key.public_key(),
+            forced_base: None,
+        })
+    }
+
+    pub fn sponsor_proposal(&self, proposal: Proposal) -> SponsoredProposal {
+        let sign_proposal =
+            |lab: &GeneratedLab| (lab.id, lab.root_key.sign(&self.config.id, proposal.clone()).signature);
+        SponsoredProposal { signatures: self.labs.iter().map(sign_proposal).collect(), proposal }
+    }
+
+    /// Returns the certificate of `sponsored`, with confirmations by the first labs.
+    pub fn confirm_proposal(&self, sponsored: SponsoredProposal) -> MembershipUpdate {
+        let confirmations = self.labs[..MAX_CONFIRMATION_COUNT].iter().map(|lab| {
+            self.membership.sign_confirmation(&sponsored.proposal, lab.get_node(0), &lab.node_keys[0])
+        });
+        MembershipUpdate::ConfirmedProposal(Arc::new(ConfirmedProposal {
+            confirmations: confirmations.collect(),
+            sponsored,
+        }))
     }
 
     /// Returns a witness of `shard` from each lab but the first.

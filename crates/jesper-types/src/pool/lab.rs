@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    Admission, KeyRings, MAX_NODES_PER_LAB, MembershipError, NodeEntry, NodeList, NodeState,
-    UserEntry, decisions::PoolCertificate, rank_cache::RankCache,
+    Admission, KeyRings, MAX_NODES_PER_LAB, MembershipError, NodeEntry, NodeList, NodeState, UserEntry,
+    decisions::PoolCertificate, rank_cache::RankCache,
 };
 use crate::{Descriptor, Hash, Incarnation, LabId, NodeId, PublicKey, Signed, hash_object};
 

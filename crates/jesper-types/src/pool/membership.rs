@@ -93,7 +93,8 @@ impl Membership {
     /// Writes every update since the founding to `path`.
     pub fn save_updates(&self, path: &Path) -> Result<(), ConfigError> {
         let updates = self.list_missing_updates(&MembershipDigest::default());
-        let version = if updates.iter().all(|update| update.get_level() == 5) { 3 } else { UPDATES_FORMAT.version };
+        let version =
+            if updates.iter().all(|update| update.get_level() == 5) { 3 } else { UPDATES_FORMAT.version };
         write_file(path, &FileFormat { version, ..UPDATES_FORMAT }.encode_file(&updates), FileMode::Public)
     }
 

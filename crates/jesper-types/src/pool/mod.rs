@@ -20,6 +20,8 @@ mod node_proof;
 mod ordering;
 mod placement;
 mod proposal;
+#[cfg(test)]
+mod proposal_tests;
 mod rank_cache;
 mod sites;
 #[cfg(test)]

@@ -70,7 +70,10 @@ impl Membership {
             }
             MembershipUpdate::Certificate(_) | MembershipUpdate::ConfirmedProposal(_) => {
                 let is_current = self.check_certificate_keys(update, verifier).is_ok();
-                update.get_decision().filter(|_| !is_current).map(|decision| hash_object("jesper.update", decision))
+                update
+                    .get_decision()
+                    .filter(|_| !is_current)
+                    .map(|decision| hash_object("jesper.update", decision))
             }
             MembershipUpdate::Incarnation(_) | MembershipUpdate::KeyRing(_) => None,
         };

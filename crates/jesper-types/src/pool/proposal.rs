@@ -8,12 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{
-    Decision, Membership, MembershipError, NO_POOL, NodeList, NodeProof, SponsorSignatures,
-};
+use super::{Decision, Membership, MembershipError, NO_POOL, NodeList, NodeProof, SponsorSignatures};
 use crate::{
-    Hash, LabId, Level, NodeId, PoolId, PublicKey, SecretKey, Signable, Signature, Signed, Verifier, VerifyError,
-    hash_object,
+    Hash, LabId, Level, NodeId, PoolId, PublicKey, SecretKey, Signable, Signature, Signed, Verifier,
+    VerifyError, hash_object,
 };
 
 /// From this level on, a decision takes effect only as a [`ConfirmedProposal`].
@@ -94,7 +92,12 @@ impl Proposal {
     }
 
     /// Verifies the result of [`authorize_publisher`] for `lab`.
-    pub fn verify_publisher(&self, lab: LabId, signature: &Signature, verifier: &Verifier) -> Result<(), VerifyError> {
+    pub fn verify_publisher(
+        &self,
+        lab: LabId,
+        signature: &Signature,
+        verifier: &Verifier,
+    ) -> Result<(), VerifyError> {
         verifier.verify_detached(&self.publication_key, &PublisherPayload(lab), signature)
     }
 }
@@ -105,7 +108,10 @@ pub fn authorize_publisher(pool: &PoolId, publication_key: &SecretKey, lab: LabI
 }
 
 /// Fails if `decision` admits a node list that the applicant's root key has not signed with `application`.
-pub fn verify_application(decision: &Decision, application: Option<&Signature>) -> Result<(), MembershipError> {
+pub fn verify_application(
+    decision: &Decision,
+    application: Option<&Signature>,
+) -> Result<(), MembershipError> {
     let Some(admission) = decision.get_admission() else { return Ok(()) };
     let create_error = || MembershipError::UnsignedApplication(admission.lab.name.clone());
     admission.lab.validate()?;
@@ -125,7 +131,11 @@ impl Membership {
     }
 
     /// Fails unless the sponsors' current root keys have signed `sponsored`, and it can be the next decision.
-    pub fn check_proposal(&self, sponsored: &SponsoredProposal, verifier: &Verifier) -> Result<(), MembershipError> {
+    pub fn check_proposal(
+        &self,
+        sponsored: &SponsoredProposal,
+        verifier: &Verifier,
+    ) -> Result<(), MembershipError> {
         let SponsoredProposal { signatures, proposal } = sponsored;
         if self.get_active_level() < PROPOSAL_LEVEL {
             return Err(MembershipError::InactiveLevel(PROPOSAL_LEVEL));
@@ -155,7 +165,9 @@ impl Membership {
     ) -> Result<(), MembershipError> {
         let vote = Vote { proposal_id: proposal.compute_id(), base: self.compute_decision_hash() };
         let has_voted = |node: &NodeId| {
-            votes.get(node).is_some_and(|signature| verifier.verify_detached(&node.key, &vote, signature).is_ok())
+            votes
+                .get(node)
+                .is_some_and(|signature| verifier.verify_detached(&node.key, &vote, signature).is_ok())
         };
         let voters = self.list_labs().flat_map(|lab| lab.list_directory_nodes()).filter(has_voted).collect();
         let (actual, required) = (self.count_voting_labs(&voters), self.compute_lab_quorum());

@@ -14,6 +14,12 @@ fn create_pool() -> (GeneratedPool, Verifier) {
     (pool, verifier)
 }
 
+fn create_level_5_pool() -> (GeneratedPool, Verifier) {
+    let pool = create_pool().0.at_level(5);
+    let verifier = Verifier::new(pool.config.id);
+    (pool, verifier)
+}
+
 fn sign_decision(pool: &GeneratedPool, decision: &Decision, sponsor_count: usize) -> SponsorCertificate {
     let mut certificate = SponsorCertificate::new(decision.clone());
     for lab in &pool.labs[..sponsor_count] {
@@ -36,7 +42,7 @@ fn add_node(list: &mut NodeList, name: &str, key: PublicKey) {
 
 #[test]
 fn admission_needs_a_majority_of_valid_signatures_on_the_same_decision() {
-    let (mut pool, verifier) = create_pool();
+    let (mut pool, verifier) = create_level_5_pool();
     let applicant = GeneratedLab::new(1, 7, 1);
     let decision = propose_admission(&pool, &applicant);
     let too_few = sign_decision(&pool, &decision, 3);
@@ -72,7 +78,7 @@ fn admission_needs_a_majority_of_valid_signatures_on_the_same_decision() {
 
 #[test]
 fn an_admitted_lab_starts_on_the_current_incarnations() {
-    let (mut pool, verifier) = create_pool();
+    let (mut pool, verifier) = create_level_5_pool();
     let applicant = GeneratedLab::new(1, 7, 1);
     let mut decisions = vec![propose_admission(&pool, &applicant)];
     let Decision::Admit(admission) = decisions[0].clone() else { panic!("all incarnations are 0") };
@@ -109,7 +115,7 @@ fn first_replicas_must_be_in_the_selected_labs() {
 
 #[test]
 fn amendments_converge_in_any_order_and_keep_the_lease_period() {
-    let (pool, verifier) = create_pool();
+    let (pool, verifier) = create_level_5_pool();
     let create_amendment = |number, repair_grace_ms, sponsor_count| {
         let mut amendment = Amendment { number, ..pool.membership.settings().clone() };
         amendment.limits.repair_grace_ms = repair_grace_ms;
@@ -155,28 +161,28 @@ fn pool_id_covers_the_founding_level() {
 
 #[test]
 fn activations_need_the_sponsors_and_merge_by_maximum() {
-    let (pool, verifier) = create_pool();
+    let (pool, verifier) = create_level_5_pool();
     let create_activation =
         |level, sponsor_count| create_update(sign_decision(&pool, &Decision::Activate(level), sponsor_count));
     let [mut first, mut second] = [(); 2].map(|()| pool.membership.clone());
     assert!(matches!(
-        first.apply_update(&create_activation(7, 3), &verifier),
+        first.apply_update(&create_activation(6, 3), &verifier),
         Err(MembershipError::MissingSponsors { .. })
     ));
-    assert_eq!(first.apply_update(&create_activation(6, 4), &verifier), Ok(false));
-    assert_eq!(first.apply_update(&create_activation(7, 4), &verifier), Ok(true));
-    second.apply_updates(&[create_activation(8, 4), create_activation(7, 4)], &verifier).unwrap();
-    assert_eq!([&pool.membership, &first, &second].map(Membership::get_active_level), [6, 7, 8]);
+    assert_eq!(first.apply_update(&create_activation(5, 4), &verifier), Ok(false));
+    assert_eq!(first.apply_update(&create_activation(6, 4), &verifier), Ok(true));
+    second.apply_updates(&[create_activation(7, 4), create_activation(6, 4)], &verifier).unwrap();
+    assert_eq!([&pool.membership, &first, &second].map(Membership::get_active_level), [5, 6, 7]);
 
     assert_eq!(first.list_missing_updates(&second.compute_digest()), []);
     first.apply_updates(&second.list_missing_updates(&first.compute_digest()), &verifier).unwrap();
-    assert_eq!((first.get_active_level(), first.compute_digest()), (8, second.compute_digest()));
+    assert_eq!((first.get_active_level(), first.compute_digest()), (7, second.compute_digest()));
     assert_eq!(first.count_certificates(), 0, "an activation must void no reservation");
 }
 
 #[test]
 fn the_longest_erasure_period_of_a_removed_lab_applies_in_any_order() {
-    let (pool, verifier) = create_pool();
+    let (pool, verifier) = create_level_5_pool();
     let lab = pool.labs[6].id;
     let [short, long] = [10, 20].map(|period_seconds| Decision::RemoveAndErase { lab, period_seconds });
     let updates = [Decision::Remove(lab), short, long]
@@ -193,7 +199,7 @@ fn the_longest_erasure_period_of_a_removed_lab_applies_in_any_order() {
 
 #[test]
 fn removal_retires_nodes_and_revokes_users_for_good() {
-    let (mut pool, verifier) = create_pool();
+    let (mut pool, verifier) = create_level_5_pool();
     let removal = create_update(sign_decision(&pool, &Decision::Remove(pool.labs[6].id), 4));
     let later_list = pool.labs[6].update_list(&pool.config.id, |_| {});
     pool.membership.apply_updates(&[removal, later_list], &verifier).unwrap();

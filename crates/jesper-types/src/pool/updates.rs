@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::amendment::AmendmentRank;
 use super::decisions::PoolCertificate;
 use super::{
-    Admission, ConfirmedProposal, Decision, MIN_CONFIRMATION_COUNT, PROPOSAL_LEVEL, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
-    SponsorCertificate, compute_default_weight_cap, validate_name,
+    Admission, ConfirmedProposal, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_CONFIRMATION_COUNT,
+    MIN_LAB_COUNT, Membership, NodeList, PROPOSAL_LEVEL, SponsorCertificate, compute_default_weight_cap,
+    validate_name,
 };
 use crate::{Hash, Incarnation, LabId, Level, Signed, Verifier, VerifyError, hash_object};
 

@@ -213,7 +213,8 @@ impl ProposalArguments {
         AdminError::require_absent(&self.output)?;
         let session = self.lab.open_session(context).await?;
         let membership = session.lab.get_membership()?;
-        let mut file = CertificateFile { application, ..CertificateFile::new(membership, create_decision(membership)?) };
+        let mut file =
+            CertificateFile { application, ..CertificateFile::new(membership, create_decision(membership)?) };
         if self.without_quorum && file.publication_seed.is_some() {
             file.forced_base = Some(membership.compute_decision_hash());
         }
@@ -241,9 +242,10 @@ async fn sign_certificate(
         let failure = "the certificate is complete, but not published; retry with `jesper pool publish`";
         let client = session.connect(&membership).await.context(failure)?;
         let publisher = session.create_publisher(&membership);
-        membership = publish_certificate(context, &client, publisher, membership, &file, Overrides::default())
-            .await
-            .context(failure)?;
+        membership =
+            publish_certificate(context, &client, publisher, membership, &file, Overrides::default())
+                .await
+                .context(failure)?;
         session.lab.set_membership(membership)?;
         "It is published and in effect.".into()
     } else if signature_count >= required_count {
@@ -281,12 +283,18 @@ fn describe_decision(decision: &Decision, membership: &Membership) -> Result<Str
         Decision::Activate(level) => describe_activation(*level, membership),
         Decision::Remove(id) | Decision::RemoveAndErase { lab: id, .. } => {
             let name = membership.get_lab_name(id);
-            let fate = match decision.get_erasure_period().map(Duration::from_secs).map(humantime::format_duration) {
+            let fate = match decision
+                .get_erasure_period()
+                .map(Duration::from_secs)
+                .map(humantime::format_duration)
+            {
                 Some(period) => format!("its data is erased after {period}"),
                 None => "its data is kept".into(),
             };
             Ok(match membership.removes_member(decision) {
-                true => format!("removal of lab {name} (id {id}), after which its jobs count for no lab's tier and {fate}"),
+                true => format!(
+                    "removal of lab {name} (id {id}), after which its jobs count for no lab's tier and {fate}"
+                ),
                 false => format!("decision about the removed lab {name} (id {id}) that {fate}"),
             })
         }

@@ -81,7 +81,9 @@ pub async fn publish_certificate(
         let labs = Some(BTreeSet::from_iter(known.list_labs().map(|lab| lab.id)));
         if checked_labs != labs {
             match (decision, decision.get_removed_lab()) {
-                (Decision::Activate(level), _) => check_activation(context, &known, *level, overrides.force).await?,
+                (Decision::Activate(level), _) => {
+                    check_activation(context, &known, *level, overrides.force).await?
+                }
                 (_, Some(id)) if known.removes_member(decision) && !overrides.force => {
                     check_remaining_copies(client, id).await?
                 }
@@ -95,7 +97,10 @@ pub async fn publish_certificate(
             None if overrides.without_quorum || !known.needs_position(decision) => break level_5_update,
             None => {
                 let claim = VersionClaim::Signed(level_5_update.clone());
-                (publisher.reserve_version(known.count_certificates(), claim).await, Some(level_5_update.clone()))
+                (
+                    publisher.reserve_version(known.count_certificates(), claim).await,
+                    Some(level_5_update.clone()),
+                )
             }
         };
         attempt_count += 1;

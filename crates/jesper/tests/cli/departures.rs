@@ -2,7 +2,6 @@
 
 use jesper_admin::{CertificateFile, DevLayout};
 use jesper_client::Publisher;
-use jesper_types::{MembershipUpdate, wire::VersionClaim};
 
 use crate::harness::{TestPool, wait_until};
 use crate::key_rotation::connect_admin;
@@ -24,14 +23,18 @@ fn the_last_node_of_a_lab_is_retired_only_by_force_and_status_then_reports_the_l
 fn start_with_signed_removals() -> TestPool {
     let pool = TestPool::start_with(&DevLayout::new(7, 1));
     for lab in ["lab-05", "lab-06"] {
-        pool.run_line(0, &format!("pool remove {lab} -o {lab}.toml --offline --lab-dir pool/lab-00"))
-            .assert_success();
-        for sponsor_index in 1..4 {
-            pool.run_line(0, &format!("pool sign {lab}.toml --offline --lab-dir pool/lab-0{sponsor_index}"))
-                .assert_success();
-        }
+        sign_offline(&pool, &format!("remove {lab}"), &format!("{lab}.toml"));
     }
     pool
+}
+
+fn sign_offline(pool: &TestPool, proposal: &str, file_name: &str) {
+    pool.run_line(0, &format!("pool {proposal} -o {file_name} --offline --lab-dir pool/lab-00"))
+        .assert_success();
+    for sponsor_index in 1..4 {
+        pool.run_line(0, &format!("pool sign {file_name} --offline --lab-dir pool/lab-0{sponsor_index}"))
+            .assert_success();
+    }
 }
 
 #[test]
@@ -67,7 +70,13 @@ fn two_labs_publish_a_removal_only_on_request() {
     let pool = start_with_signed_removals();
     pool.nodes()[2..].iter().for_each(|node| node.kill().unwrap());
     pool.run_line(0, "pool publish lab-06.toml --force").assert_failure(4, "but 5 are required");
-    pool.run_line(0, "pool publish lab-06.toml --force --without-quorum").assert_success();
+    pool.run_line(0, "pool publish lab-06.toml --force --without-quorum")
+        .assert_failure(4, "but 5 are required");
+    sign_offline(&pool, "remove lab-06 --without-quorum", "forced.toml");
+    pool.run_line(0, "pool publish forced.toml --force").assert_failure(4, "but 5 are required");
+    pool.run_line(0, "pool publish forced.toml --force --without-quorum").assert_success();
+    let labs = pool.run_line(0, "pool labs --json").assert_success();
+    assert!(String::from_utf8_lossy(&labs.stdout).contains("removed"));
 }
 
 /// Reserves the removal of lab-06, as a command does that then stops.
@@ -76,8 +85,8 @@ async fn start_with_reserved_removal() -> TestPool {
     let client = connect_admin(&pool).await.records().clone();
     let file =
         CertificateFile::load(&pool.get_path("lab-06.toml"), client.get_membership().pool_id()).unwrap();
-    let claim = VersionClaim::Signed(MembershipUpdate::Certificate(file.certificate.into()));
-    assert!(Publisher::new(vec![client.clone()], client.lab()).reserve_version(0, claim).await.has_quorum());
+    let request = file.create_request(client.lab()).unwrap();
+    assert!(Publisher::new(vec![client.clone()], client.lab()).collect_votes(&request).await.0.has_quorum());
     pool
 }
 
@@ -94,7 +103,10 @@ async fn a_reserved_removal_excludes_another_one_until_it_is_published() {
 async fn a_certificate_is_published_on_request_although_a_lost_one_has_the_reservation() {
     let pool = start_with_reserved_removal().await;
     pool.run_line(0, "pool publish lab-05.toml --force").assert_failure(4, "add --without-quorum");
-    pool.run_line(0, "pool publish lab-05.toml --force --without-quorum").assert_success();
+    pool.run_line(0, "pool publish lab-05.toml --force --without-quorum")
+        .assert_failure(4, "has a reservation");
+    sign_offline(&pool, "remove lab-05 --without-quorum", "forced.toml");
+    pool.run_line(0, "pool publish forced.toml --force --without-quorum").assert_success();
     pool.run_line(0, "pool publish lab-06.toml --force").assert_failure(1, "admit another lab");
 }
 

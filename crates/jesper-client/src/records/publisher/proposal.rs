@@ -20,19 +20,29 @@ pub struct ProposalRequest {
 
 impl ProposalRequest {
     pub fn create_action(&self, step: ProposalStep) -> LockAction {
-        LockAction::Propose { proposal: self.proposal.clone(), authorization: self.authorization.clone(), step }
+        LockAction::Propose {
+            proposal: self.proposal.clone(),
+            authorization: self.authorization.clone(),
+            step,
+        }
     }
 }
 
 impl Publisher {
     /// Asks for votes on `request` as the next decision of the voters' membership. The outcome counts the valid ones.
-    pub async fn collect_votes(&self, request: &ProposalRequest) -> (ReservationOutcome, BTreeMap<NodeId, Signature>) {
-        let (proposal_id, base) = (request.proposal.proposal.compute_id(), self.voters.compute_decision_hash());
+    pub async fn collect_votes(
+        &self,
+        request: &ProposalRequest,
+    ) -> (ReservationOutcome, BTreeMap<NodeId, Signature>) {
+        let (proposal_id, base) =
+            (request.proposal.proposal.compute_id(), self.voters.compute_decision_hash());
         let action = request.create_action(ProposalStep::Vote { base });
         let results = self.call_quorum(&Request::LockMembership { token: 0, action }, false).await;
         let (vote, verifier) = (Vote { proposal_id, base }, self.clients[0].verifier());
         let votes = BTreeMap::from_iter(results.iter().filter_map(|(node, result)| match result {
-            Ok(Response::Vote(signature)) if verifier.verify_detached(&node.key, &vote, signature).is_ok() => {
+            Ok(Response::Vote(signature))
+                if verifier.verify_detached(&node.key, &vote, signature).is_ok() =>
+            {
                 Some((*node, signature.clone()))
             }
             _ => None,
@@ -47,7 +57,8 @@ impl Publisher {
         request: &ProposalRequest,
         votes: BTreeMap<NodeId, Signature>,
     ) -> (ReservationOutcome, MembershipUpdate) {
-        let action = request.create_action(ProposalStep::Confirm { base: self.voters.compute_decision_hash(), votes });
+        let action =
+            request.create_action(ProposalStep::Confirm { base: self.voters.compute_decision_hash(), votes });
         let results = self.call_quorum(&Request::LockMembership { token: 0, action }, false).await;
         let (proposal, verifier) = (&request.proposal.proposal, self.clients[0].verifier());
         let by_lab = BTreeMap::from_iter(results.iter().filter_map(|(node, result)| match result {
@@ -60,7 +71,8 @@ impl Publisher {
             _ => None,
         }));
         let mut confirmations = Vec::from_iter(by_lab.into_values());
-        confirmations.sort_by_key(|confirmation| Some(confirmation.node.lab) == proposal.decision.get_removed_lab());
+        confirmations
+            .sort_by_key(|confirmation| Some(confirmation.node.lab) == proposal.decision.get_removed_lab());
         confirmations.truncate(MAX_CONFIRMATION_COUNT);
         let outcome = ReservationOutcome {
             accepting_lab_count: confirmations.len(),

@@ -5,10 +5,12 @@
 
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::{ProposalStep, Refusal, Response, VersionReservation};
-use jesper_types::{Decision, Hash, Proposal, Signature, SponsoredProposal, Vote, get_own_level, hash_object};
+use jesper_types::{
+    Decision, Hash, Proposal, Signature, SponsoredProposal, Vote, get_own_level, hash_object,
+};
 
 use super::LockHolder;
-use crate::core::{Core, deferred_input::estimate_verification_us};
+use crate::core::{Core, deferred_input::estimate_verification_us, removed_labs::vote_for_erasure_period};
 use crate::gossip_message::{LockScope, StoredReservation};
 use crate::reservation_table::Claim;
 
@@ -33,7 +35,8 @@ impl Core {
         membership.check_proposal(sponsored, verifier).map_err(refuse_as_invalid)?;
         match step {
             ProposalStep::Lock => {
-                let is_acquired = self.membership_locks.acquire_lock(LockScope::Pool, holder, context.now, false);
+                let is_acquired =
+                    self.membership_locks.acquire_lock(LockScope::Pool, holder, context.now, false);
                 Ok(if is_acquired { Response::Done } else { Response::LockConflict })
             }
             ProposalStep::Vote { base } => self.sign_vote(proposal, base),
@@ -57,11 +60,16 @@ impl Core {
             let (version, holder) =
                 (context.membership.count_certificates() + 1, hash_object("jesper.update", decision));
             let reservation = VersionReservation { version, holder, root_keys: Vec::new() };
-            let claim = Claim { scope: LockScope::Pool, reservation, is_signed: true, discards_rotation: false };
-            if let Some(granted) = claim.find_conflict(context, false).filter(|_| proposal.forced_base.is_none()) {
+            let claim =
+                Claim { scope: LockScope::Pool, reservation, is_signed: true, discards_rotation: false };
+            if let Some(granted) =
+                claim.find_conflict(context, false).filter(|_| proposal.forced_base.is_none())
+            {
                 return Ok(Response::VersionReserved(granted));
             }
             StoredReservation { reservation: claim.reservation, root_key: None }.save(context, claim.scope);
+        } else if let Decision::RemoveAndErase { lab, period_seconds } = decision {
+            vote_for_erasure_period(context, lab, *period_seconds)?;
         }
         let vote = Vote { proposal_id: proposal.compute_id(), base };
         Ok(Response::Vote(context.key.sign(&context.membership.pool_id(), vote).signature))

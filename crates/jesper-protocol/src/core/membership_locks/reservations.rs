@@ -113,7 +113,9 @@ impl Core {
                 )
             }
             // Its publication would not end the reservation.
-            MembershipUpdate::Certificate(certificate) if is_new && !membership.needs_position(&certificate.decision) => {
+            MembershipUpdate::Certificate(certificate)
+                if is_new && !membership.needs_position(&certificate.decision) =>
+            {
                 return Err(Refusal::Invalid("an activation or an erasure period has no version".into()));
             }
             MembershipUpdate::Certificate(certificate) => {

@@ -131,12 +131,11 @@ fn sponsors_sign_the_site_and_admissions_update_the_caps() {
         let applicant = GeneratedLab::new(5, index, 1);
         let propose_admission =
             |site: &str| pool.membership.propose_admission(applicant.list.clone(), None, Some(site)).unwrap();
-        let mut certificate = SponsorCertificate::new(propose_admission("site-2"));
-        pool.labs.iter().for_each(|lab| certificate.add_signature(&pool.config.id, lab.id, &lab.root_key));
-        let forged = SponsorCertificate { decision: propose_admission("site-3"), ..certificate.clone() };
-        let results = [forged, certificate].map(|certificate| {
-            pool.membership.apply_update(&MembershipUpdate::Certificate(certificate.into()), &verifier)
-        });
+        let sponsored = pool.sponsor_decision(propose_admission("site-2"), Some(&applicant));
+        let mut forged = sponsored.clone();
+        forged.proposal.decision = propose_admission("site-3");
+        let updates = [forged, sponsored].map(|sponsored| pool.confirm_proposal(sponsored));
+        let results = updates.map(|update| pool.membership.apply_update(&update, &verifier));
         assert_eq!(results, [Err(VerifyError::InvalidSignature("sponsor certificate").into()), Ok(true)]);
         assert_eq!(pool.membership.get_site(&applicant.id), Some("site-2"));
     }
