@@ -8,7 +8,9 @@
 //! [`late_promises`] checks the confirmation of promises and receipts, and [`overdue_writers`] when a repair stops waiting for a writer.
 //! [`leases`] checks that a forced seal outlasts the leases of retired replicas.
 //! [`lab_lists`] compares two ways to order the changes of a lab's list.
+//! [`pool_decisions`] checks the order of the sponsors' decisions, and [`erasures`] the end of a removed lab's period.
 
+pub mod erasures;
 pub mod forced_seals;
 pub mod full_replicas;
 pub mod lab_lists;
@@ -16,6 +18,7 @@ pub mod late_promises;
 pub mod leases;
 pub mod old_disks;
 pub mod overdue_writers;
+pub mod pool_decisions;
 pub mod possible_loss;
 pub mod two_liars;
 

@@ -62,3 +62,38 @@ fn a_conflicting_rotation_in_a_proof_file_is_skipped() {
     let verifier = ProofVerifier::for_file(membership, &file).unwrap();
     assert!(!verifier.membership().is_known_node(&abandoned_node));
 }
+
+#[test]
+fn a_proof_file_adds_no_certificate_by_keys_that_the_verifier_knows_as_replaced() {
+    for level in [5, 6] {
+        let pool = GeneratedPool::new(1, &[1; 7], PoolSettings::default()).at_level(level);
+        let decision = Decision::Amend(Amendment { number: 1, ..pool.membership.settings().clone() }.into());
+        let mut certificate = SponsorCertificate::new(decision.clone());
+        pool.labs.iter().for_each(|lab| certificate.add_signature(&pool.config.id, lab.id, &lab.root_key));
+        let amendment = match level {
+            5 => MembershipUpdate::Certificate(certificate.into()),
+            _ => pool.confirm_proposal(pool.sponsor_decision(decision, None)),
+        };
+        let rotations = Vec::from_iter(pool.labs[..4].iter().cloned().zip(1..).map(|(mut lab, seed)| {
+            let next_key = SecretKey::from_seed([seed; 32]);
+            lab.list.rotate_root_key(&lab.root_key, next_key.public_key());
+            lab.root_key = next_key;
+            lab.update_list(&pool.config.id, |_| {})
+        }));
+        let membership_updates = [&rotations[..], std::slice::from_ref(&amendment)].concat();
+        let claim = ProofClaim::Extension { kind: String::new(), payload: Vec::new() };
+        let file =
+            ProofFile::from_bytes(&ProofFile { pool: pool.config.id, membership_updates, claim }.to_bytes())
+                .unwrap();
+        assert_eq!(Level::from(file.to_bytes()[PROOF_FILE_FORMAT.magic.len()]), level);
+        let get_amendment_number = |known_updates: &[MembershipUpdate]| {
+            let mut membership = pool.membership.clone();
+            membership.apply_updates(known_updates, &Verifier::new(pool.config.id)).unwrap();
+            ProofVerifier::for_file(membership, &file).map(|verifier| verifier.membership().settings().number)
+        };
+        assert_eq!(get_amendment_number(&[]), Ok(1));
+        assert_eq!(get_amendment_number(&file.membership_updates), Ok(1));
+        let error = get_amendment_number(&rotations).unwrap_err().to_string();
+        assert!(error.contains("replaced its root key"), "{error}");
+    }
+}

@@ -22,7 +22,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     erase_removed_lab_after_uptime after use_frequent_audits,
     extend_period_without_replicas after use_fourteen_labs,
     withhold_extension_of_period after use_frequent_audits,
-    extend_period_after_erasure after use_frequent_audits
+    extend_period_after_erasure after use_frequent_audits,
+    remove_lab_after_extension after use_frequent_audits
 ];
 
 fn use_frequent_audits(config: &mut Config) {
@@ -110,6 +111,23 @@ pub fn extend_period_after_erasure(simulation: &mut Simulation, roles: Roles) ->
     let votes = collect_votes(simulation, &extension, &indexes)?;
     let certificate = confirm_with_votes(simulation, &extension, &votes, &indexes)?;
     ensure!(certificate.is_none(), Retention, "the period of erased data is extended");
+    Ok(())
+}
+
+/// The publication of an extension would not end a reservation, so its votes must leave none.
+pub fn remove_lab_after_extension(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    remove_first_lab(simulation, roles)?;
+    let removal = simulation.pool.sponsor_decision(Decision::Remove(simulation.pool.labs[1].id), None);
+    let indexes = list_running_nodes(simulation);
+    for sponsored in [sponsor_extension(simulation, 3), removal] {
+        let vote_count = collect_votes(simulation, &sponsored, &indexes)?.len();
+        ensure!(
+            vote_count == indexes.len(),
+            Convergence,
+            "{:?} has {vote_count} votes",
+            sponsored.proposal.decision
+        );
+    }
     Ok(())
 }
 

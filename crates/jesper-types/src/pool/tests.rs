@@ -448,7 +448,8 @@ fn admission_moves_shards_only_to_the_new_lab_and_its_weight_is_capped() {
     let (mut pool, verifier) = create_pool();
     let mut applicant = GeneratedLab::new(1, 7, 1);
     let before = place_slots(&pool.membership, &pool.labs[0].id, 500);
-    let admission = create_update(sign_decision(&pool, &propose_admission(&pool, &applicant), 4));
+    let admission =
+        pool.confirm_proposal(pool.sponsor_decision(propose_admission(&pool, &applicant), Some(&applicant)));
     let inflation = applicant.update_list(&pool.config.id, |list| list.nodes[0].weight = u32::MAX);
     pool.membership.apply_updates(&[admission, inflation], &verifier).unwrap();
     let after = place_slots(&pool.membership, &pool.labs[0].id, 500);
