@@ -15,7 +15,9 @@ def rotate_after_backup(pool, lab):
 
 def sign_removal_with_backups(pool, is_control, *options):
     backups = [rotate_after_backup(pool, lab) for lab in ("lab0", "lab1")]
-    pool.run_admin("lab0" if is_control else backups[0], "pool", "remove", "lab6", "-o", "removal.toml", "--offline", *options)
+    pool.run_admin(
+        "lab0" if is_control else backups[0], "pool", "remove", "lab6", "-o", "removal.toml", "--offline", *options
+    )
     if not is_control:
         pool.run_admin(backups[1], "pool", "sign", "removal.toml", "--offline")
 
