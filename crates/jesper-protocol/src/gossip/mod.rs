@@ -29,6 +29,7 @@ use jesper_types::{Evidence, LabId, NodeId, Timestamp};
 use self::evidence_set::EvidenceSet;
 use self::membership::{ForwardedMembership, UpdateReports};
 use self::message::send_batches;
+pub(crate) use self::message::send_updates;
 use self::overlay::{Group, Overlay};
 use self::reservations::ReservationRecovery;
 use self::sizes::SizeTable;
@@ -117,7 +118,7 @@ impl Gossip {
             }
             MembershipRequest(digest) => {
                 let updates = self.list_missing_updates(context, &digest);
-                send_batches(context, [from], &updates, Membership);
+                send_updates(context, [from], &updates);
             }
             Membership(updates) => {
                 if self.apply_membership_updates(context, Some(from), updates).is_err() {

@@ -7,6 +7,7 @@ mod amendment;
 mod client_config;
 mod config;
 mod config_cache;
+mod decisions;
 mod files;
 mod generated;
 mod key_ring;
@@ -18,6 +19,9 @@ mod node_list;
 mod node_proof;
 mod ordering;
 mod placement;
+mod proposal;
+#[cfg(test)]
+mod proposal_tests;
 mod rank_cache;
 mod sites;
 #[cfg(test)]
@@ -39,5 +43,6 @@ pub use namespace_settings::*;
 pub use node_list::*;
 pub use node_proof::*;
 pub use ordering::*;
+pub use proposal::*;
 pub use sites::*;
 pub use updates::*;
