@@ -19,7 +19,7 @@ The first design missed that an unchanged file gets no new version, and so keeps
 `FileWriter`, which rewrites such a file while an earlier job is active.
 
 Two submissions that overlap in time can be unordered; each job's successors and downloads still get its own versions. One window remains: the scheduler of an earlier job
-stalls between its checks and its put, that job leaves the queue, and a later job then keeps the key's version because the contents are unchanged.
+stalls between its checks and its put, that job leaves the queue without that file, and a later job then keeps the key's version because the contents are unchanged.
 
 ## Files that no predecessor saved
 
@@ -37,6 +37,7 @@ A user's own put over a predecessor's file stays an input of a later submission,
 | **The cancellation is an outcome with a reserved error text** | One conditional write decides, also against a scheduler of 0.5.0 |
 
 That write is refused at the quota, where a cancellation must still work. It then only dequeues the job, and the scheduler reads the queue before it writes an outcome.
+Full disks refuse it as unavailable, and the scheduler's client retries such a write, so there the command dequeues the job but does not report success.
 
 The client could finish interrupted saves itself, but it may lack the write permission, and would move up to 1 GiB per task. So the scheduler does.
 

@@ -46,8 +46,9 @@ impl JobClient {
             let state = self.get_status(id).await?.state;
             if state == JobState::Cancelled && queue.is_queued {
                 // The purge would interrupt the saves of its accepted tasks' files.
-                self.cancel_job(id).await?;
-                continue;
+                return Err(JobError::Invalid(
+                    "the job is still stopping; `job cancel` waits for that".into(),
+                ));
             }
             if !state.is_terminal() {
                 return Err(JobError::Invalid("the job has not ended; cancel it first".into()));

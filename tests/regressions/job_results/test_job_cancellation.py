@@ -1,5 +1,6 @@
 """A cancellation is final, and the end of a job leaves no accepted task with only some of its files."""
 
+import os
 import time
 
 from regressions.harness.jobs import get_job_status
@@ -64,6 +65,20 @@ def test_interrupted_cancellation_is_final(is_control):
         require_within(lambda: has_empty_queue(pool), JOB_TIMEOUT_SECONDS, "both jobs to leave the queue")
         assert finish_paused_command(command) == 0
         assert [get_job_status(pool, name)["state"] for name in ("first", "second")] == ["cancelled", "failed"]
+
+
+def test_cancellation_at_quota_stops_job(is_control):
+    """The lab can delete records but put none. With --control it stays below its quota."""
+    with start_job_pool("--tier=0,10MB,10000") as pool:
+        submit_job(pool, "slow", "sleep 500", f"--output-prefix={PREFIX}")
+        pool.run_checked("put", pool.write_file("filler", os.urandom(9_900_000)), "lab-00:work/filler")
+        is_at_quota = lambda: is_control or pool.put_value("lab-00:work/small", "x" * 50_000).returncode == 8
+        require_within(is_at_quota, 60, "the lab to exceed its quota")
+        assert pool.query_checked("job", "cancel", "slow")[0]["state"] == "cancelled"
+        assert has_empty_queue(pool)
+        pool.run_checked("rm", "--purge", "lab-00:work/filler")
+        assert pool.query_checked("job", "cancel", "slow")[0]["state"] == "cancelled"
+        pool.run_checked("job", "delete", "slow")
 
 
 def build_command(text, other_command):

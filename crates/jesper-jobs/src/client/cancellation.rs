@@ -18,35 +18,63 @@ impl JobClient {
     /// Stops the job for good, unless it has ended. Its accepted results stay: the call returns once their files are saved.
     pub async fn cancel_job(&self, id: JobId) -> Result<()> {
         loop {
-            let queue = self.store.read_queue_state(id).await?;
-            if !queue.is_queued {
-                return Ok(());
-            }
-            let result = match self.save_cancellation(id, queue.version).await {
-                // At the quota, only a deletion is possible, and the scheduler can save no outcome and no file either.
-                Err(error) if error.is_quota_exceeded() => self.dequeue_job(id, queue.version).await,
-                result => result,
-            };
-            match result {
+            match self.try_cancel_job(id).await {
+                Ok(false) => {}
                 Err(error) if error.is_conflict() => {}
-                result => return result,
+                result => return result.map(drop),
             }
         }
     }
 
-    async fn save_cancellation(&self, id: JobId, queue_version: u64) -> Result<()> {
-        let summary = self.store.read_record::<JobSummary>(JobRecord::Summary(id)).await?;
-        if let Some((summary, version)) = summary.filter(|(summary, _)| summary.outcome.is_none()) {
-            let summary = JobSummary { outcome: Some(JobOutcome::create_cancellation()), ..summary };
-            self.store.write_record(JobRecord::Summary(id), &summary, Condition::Version(version)).await?;
+    /// Returns false if the queue must be read again.
+    async fn try_cancel_job(&self, id: JobId) -> Result<bool> {
+        let queue = self.store.read_queue_state(id).await?;
+        if queue.is_deleted {
+            return Ok(true);
+        }
+        // A lab that can put nothing can still delete, and must be able to stop a job that fills its space.
+        let has_written = match self.save_cancellation(id).await {
+            // The scheduler's outcome is refused too, and it reads the queue before each attempt.
+            Err(error) if error.is_quota_exceeded() => {
+                return if queue.is_queued {
+                    self.dequeue_job(id, queue.version).await.map(|()| true)
+                } else {
+                    Ok(true)
+                };
+            }
+            Err(error) if error.is_transient() && queue.is_queued => {
+                self.dequeue_job(id, queue.version).await?;
+                return Err(JobError::Unavailable(format!(
+                    "the job has left the queue, but the cancellation is not final until you repeat it: {error}"
+                )));
+            }
+            result => result?,
+        };
+        if !queue.is_queued {
+            return Ok(!has_written);
         }
         jesper_types::test_hooks::reach_pause_point("after-job-cancellation");
-        if !self.store.has_unsaved_results(id).await? {
-            return self.dequeue_job(id, queue_version).await;
+        if self.store.has_unsaved_results(id).await? {
+            match self.store.mark_as_stopping(id, queue.version).await {
+                Err(error) if error.is_quota_exceeded() => {}
+                result => {
+                    let stopping_version = result?.version;
+                    self.notify_schedulers().await;
+                    return self.wait_for_saves(id, stopping_version).await.map(|()| true);
+                }
+            }
         }
-        let stopping_version = self.store.mark_as_stopping(id, queue_version).await?.version;
-        self.notify_schedulers().await;
-        self.wait_for_saves(id, stopping_version).await
+        self.dequeue_job(id, queue.version).await.map(|()| true)
+    }
+
+    /// Returns false if the job has an outcome already.
+    async fn save_cancellation(&self, id: JobId) -> Result<bool> {
+        let summary = self.store.read_record::<JobSummary>(JobRecord::Summary(id)).await?;
+        let open_summary = summary.filter(|(summary, _)| summary.outcome.is_none() && !summary.is_deleted);
+        let Some((summary, version)) = open_summary else { return Ok(false) };
+        let summary = JobSummary { outcome: Some(JobOutcome::create_cancellation()), ..summary };
+        self.store.write_record(JobRecord::Summary(id), &summary, Condition::Version(version)).await?;
+        Ok(true)
     }
 
     async fn dequeue_job(&self, id: JobId, queue_version: u64) -> Result<()> {
