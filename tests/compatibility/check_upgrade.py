@@ -152,9 +152,9 @@ def check_rolling_upgrade(upgrade: Upgrade) -> None:
     restart_node(new, nodes[0], "upgraded-again")
 
     level = new.read_rows("status")[0]["active_level"] + 1
-    new.run_command(f"--timeout 60s pool activate {level} -o activation.toml")
+    new.run_command(f"--timeout 60s pool activate {level} -o activation.toml --lab-dir pool/lab-00")
     for lab in LABS[1 : len(LABS) // 2 + 1]:
-        new.run_command("--timeout 60s pool sign activation.toml", lab)
+        new.run_command(f"--timeout 60s pool sign activation.toml --lab-dir pool/{lab}", lab)
     assert new.read_rows("status")[0]["active_level"] == level
     restart_node(new, nodes[1], "activated")
     upgrade.assert_nothing_lost()

@@ -115,7 +115,7 @@ fn fixtures_are_unchanged() {
         ("format-2", "2768a262b1fd2fbe089a526d5b255e8e4019ae7a1b37da94a8faf87603e22e01"),
         ("format-3", "efbcbe0ddc43202712767aefbd23ac8242d3a8252f9f3dccb9136760138f1de9"),
         ("format-4", "fe378a8c9e0f55b7e4bef994c7736a0f646bb64d06188239b864445e7ce01312"),
-        ("format-5", "43e0dea49503ef7c928c7e7dca35a9324decd104f7f93bd026f096a8326d2d80"),
+        ("format-5", "85db0144f16c2a75f3dcda5f0f7e2d67f20ec58dfeef7e8e7c3605969c8bd580"),
     ] {
         let mut hasher = blake3::Hasher::new();
         for pool in ["main", "forced-seal"].into_iter().chain((format == "format-5").then_some("additions")) {
