@@ -49,11 +49,16 @@ impl Gateway {
 
     async fn open_snapshot(&self, bucket: &Bucket, name: &str) -> S3Result<Snapshot> {
         let snapshot = Box::pin(self.snapshots.open_snapshot(&self.client, bucket.owner, name)).await?;
-        match snapshot.info().namespace.as_ref().filter(|namespace| **namespace != bucket.namespace) {
-            Some(namespace) => {
-                Err(s3_error!(NoSuchBucket, "snapshot {name:?} covers only namespace {namespace}"))
-            }
-            None => Ok(snapshot),
+        match snapshot.has_namespace(&bucket.namespace).await.map_s3_error()? {
+            true => Ok(snapshot),
+            false => Err(match &snapshot.info().namespace {
+                Some(namespace) => {
+                    s3_error!(NoSuchBucket, "snapshot {name:?} covers only namespace {namespace}")
+                }
+                None => {
+                    s3_error!(NoSuchBucket, "snapshot {name:?} has no key of namespace {}", bucket.namespace)
+                }
+            }),
         }
     }
 

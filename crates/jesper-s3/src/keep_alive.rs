@@ -41,22 +41,49 @@ pub(crate) enum ResponseKind {
     Headers(HeaderMap),
 }
 
+/// What a client is known to do with the body of a [`ResponseKind::DocumentOrError`] with status 200.
+#[derive(Clone, Copy)]
+enum CopyResultHandling {
+    FailsAtError,
+    /// It can take an error document for a success, but fails if the body is truncated.
+    FailsAtTruncation,
+    /// It may check only the status, and then delete the source of a move.
+    Unknown,
+}
+
+impl CopyResultHandling {
+    fn from_user_agent(user_agent: &str) -> Self {
+        let has_name = |names: &[&str]| names.iter().any(|name| user_agent.contains(name));
+        if has_name(&["aws-sdk-", "botocore/", "rclone/"]) {
+            Self::FailsAtError
+        } else if has_name(&["minio-go/", "object_store/"]) {
+            Self::FailsAtTruncation
+        } else {
+            Self::Unknown
+        }
+    }
+}
+
 /// A request extension.
 #[derive(Clone)]
 pub(crate) struct KeepAlive {
     delay: Duration,
     /// Whether the client fails a request whose response is truncated, even if it needs only the headers.
     reads_every_body: bool,
+    copy_result_handling: CopyResultHandling,
     kind: Arc<SetOnce<ResponseKind>>,
 }
 
 /// Permits an early response to the request with `extensions`, whose body must have been read completely.
 pub(crate) fn allow_early_response(extensions: &Extensions, kind: ResponseKind) {
-    if let Some(keep_alive) = extensions.get::<KeepAlive>()
-        && (keep_alive.reads_every_body || !matches!(kind, ResponseKind::Headers(_)))
-    {
-        let _ = keep_alive.kind.set(kind);
-    }
+    let Some(keep_alive) = extensions.get::<KeepAlive>() else { return };
+    let kind = match (kind, keep_alive.copy_result_handling) {
+        (ResponseKind::Headers(_), _) if !keep_alive.reads_every_body => return,
+        (ResponseKind::DocumentOrError, CopyResultHandling::Unknown) => return,
+        (ResponseKind::DocumentOrError, CopyResultHandling::FailsAtTruncation) => ResponseKind::Document,
+        (kind, _) => kind,
+    };
+    let _ = keep_alive.kind.set(kind);
 }
 
 /// Passes `request` to `handle_request`, and returns its response or an early one.
@@ -68,11 +95,12 @@ pub(crate) async fn keep_request_alive(
     if request.version() != Version::HTTP_11 {
         return handle_request(request).await;
     }
-    let user_agent = get_header(request.headers(), "user-agent").unwrap_or_default();
+    let user_agent = get_header(request.headers(), "user-agent").unwrap_or_default().to_ascii_lowercase();
     let is_cpp_sdk = user_agent.contains("aws-sdk-cpp/");
     let keep_alive = KeepAlive {
         delay: if is_cpp_sdk { CPP_SDK_DELAY } else { DEFAULT_DELAY },
-        reads_every_body: is_cpp_sdk || user_agent.to_ascii_lowercase().contains("botocore/"),
+        reads_every_body: is_cpp_sdk || user_agent.contains("botocore/"),
+        copy_result_handling: CopyResultHandling::from_user_agent(&user_agent),
         kind: Arc::default(),
     };
     request.extensions_mut().insert(keep_alive.clone());
@@ -174,6 +202,11 @@ mod tests {
             (CPP_SDK, Headers(HeaderMap::new()), 2, failure, (200, None)),
             ("Boto3/1.45 Botocore/1.45", Headers(HeaderMap::new()), 15, failure, (503, Some("<Error/>"))),
             ("Boto3/1.45 Botocore/1.45", Headers(HeaderMap::new()), 25, failure, (200, None)),
+            ("MinIO (linux; amd64) minio-go/v7", DocumentOrError, 25, failure, (200, None)),
+            ("object_store/0.12", DocumentOrError, 25, failure, (200, None)),
+            ("object_store/0.12", DocumentOrError, 25, success, (200, Some("<A/>"))),
+            ("curl/8", DocumentOrError, 100, failure, (503, Some("<Error/>"))),
+            ("rclone/1.60", DocumentOrError, 25, failure, (200, Some("<Error/>"))),
             ("rclone/1.60", Document, 25, failure, (200, None)),
             ("rclone/1.60", Headers(HeaderMap::new()), 100, failure, (503, Some("<Error/>"))),
         ];

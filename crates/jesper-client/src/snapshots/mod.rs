@@ -155,6 +155,17 @@ impl Snapshot {
         Ok(names)
     }
 
+    /// Returns whether this is a snapshot of `namespace`, or one of all namespaces that has a live key in it.
+    pub async fn has_namespace(&self, namespace: &str) -> ObjectResult<bool> {
+        match &self.info().namespace {
+            Some(covered) => Ok(covered == namespace),
+            None => {
+                let range = KeyRange::prefix(Key::new(namespace, "")?.as_bytes());
+                Ok(self.list(range).try_next().await?.is_some())
+            }
+        }
+    }
+
     /// Lists the objects of `range` in this snapshot, in key order. The snapshot must cover the namespace of `range`.
     pub fn list(&self, range: KeyRange) -> BoxStream<'static, ObjectResult<ObjectInfo>> {
         if !format::list_scope_ranges(self.info().namespace.as_deref())

@@ -8,8 +8,8 @@ use anyhow::{Context as _, Result};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use jesper_client::{
-    Address, CHUNK_BYTES, Client, Error, MAX_CHUNKS_IN_FLIGHT, ObjectError, ObjectInfo, ObjectView,
-    PutOptions, ReadAddress, Visibility, format_key,
+    Address, CHUNK_BYTES, Client, Error, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo,
+    ObjectView, PutOptions, ReadAddress, Visibility, format_key,
 };
 use jesper_types::wire::Condition;
 use jesper_types::{Key, KeyRange};
@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Treat SOURCE as a directory, whose keys go under DESTINATION. mv does that unless SOURCE is a key
     #[arg(short, long)]
     recursive: bool,
-    /// Skip each key whose destination has a value
+    /// Skip each key whose destination has a value. mv deletes a source that equals its destination
     #[arg(long)]
     no_clobber: bool,
     /// Print what would change, and change nothing
@@ -110,11 +110,11 @@ async fn plan_copies(client: &Client, arguments: &Arguments, mode: Mode) -> Resu
     let is_same_state = matches!(view, ObjectView::Current { owner, .. } if owner == client.lab());
     let (source_directory, destination_directory) =
         (build_directory_prefix(source)?, build_directory_prefix(destination)?);
-    let single = match *source == source_directory {
-        true => None,
+    let (single, is_removed_key) = match *source == source_directory {
+        true => (None, false),
         false => match view.get_info(source).await {
-            Err(ObjectError::Missing { .. }) => None,
-            result => Some(result?),
+            Err(ObjectError::Missing { state, .. }) => (None, state != MissingState::Absent),
+            result => (Some(result?), false),
         },
     };
     let range = KeyRange::prefix(source_directory.as_bytes());
@@ -127,6 +127,13 @@ async fn plan_copies(client: &Client, arguments: &Arguments, mode: Mode) -> Resu
         return Err(
             ExitCode::Usage.with_message(format!("{} is a directory; pass --recursive", arguments.source))
         );
+    }
+    // This can be the repetition of a command that has moved only the key.
+    if selects_directory && !arguments.recursive && is_removed_key {
+        return Err(ExitCode::Usage.with_message(format!(
+            "{} is both a deleted key and a directory; add a final / to SOURCE to move the directory",
+            arguments.source
+        )));
     }
     let single_key = if *destination == destination_directory {
         // The keys `a` and `a/a` would have the same destination.
@@ -164,18 +171,31 @@ async fn plan_copies(client: &Client, arguments: &Arguments, mode: Mode) -> Resu
 impl Copier {
     async fn transfer_object(self: Arc<Self>, info: ObjectInfo, destination: Key) -> Result<Outcome> {
         let (client, source, version) = (&self.client, info.key().clone(), info.header.version);
+        let mut existing_copy = None;
         if self.arguments.no_clobber {
             match client.get_info(client.lab(), &destination).await {
                 Err(ObjectError::Missing { .. }) => {}
-                result => return Ok(result.map(|_| Outcome::Skipped)?),
+                result => match Box::pin(self.find_moved_copy(&info, result?)).await? {
+                    None => return Ok(Outcome::Skipped),
+                    copy => existing_copy = copy,
+                },
             }
         }
         if self.arguments.dry_run {
             return Ok(Outcome::Planned { source, destination });
         }
-        let copy = match Box::pin(self.copy_object(info, &destination)).await {
+        let result = match existing_copy {
+            Some(copy) => Ok(copy),
+            None => Box::pin(self.copy_object(info.clone(), &destination)).await,
+        };
+        let copy = match result {
+            // The copy of an interrupted command can arrive late.
             Err(ObjectError::Record(Error::Conflict { .. })) if self.arguments.no_clobber => {
-                return Ok(Outcome::Skipped);
+                let existing = client.get_info(client.lab(), &destination).await?;
+                let Some(copy) = Box::pin(self.find_moved_copy(&info, existing)).await? else {
+                    return Ok(Outcome::Skipped);
+                };
+                copy
             }
             result => result.with_context(|| format!("cannot copy {}", format_key(&source)))?,
         };
@@ -186,6 +206,26 @@ impl Copier {
             deletion.with_context(|| format!("{} is copied, but not deleted", format_key(&source)))?;
         }
         Ok(Outcome::Saved(Box::new(copy)))
+    }
+
+    /// Returns `existing` if this is a move and it equals `source`, as the copy of an interrupted move does.
+    async fn find_moved_copy(&self, source: &ObjectInfo, existing: ObjectInfo) -> Result<Option<ObjectInfo>> {
+        if self.mode != Mode::Move || (source.size, &source.metadata) != (existing.size, &existing.metadata) {
+            return Ok(None);
+        }
+        let _permits =
+            self.byte_permits.acquire_many(source.size.min(MAX_BYTES_PER_COPY as u64) as u32).await;
+        let hash_value = async |info: &ObjectInfo| {
+            let (object, mut hasher) =
+                (self.client.open_object(info.clone()).await?, Box::new(blake3::Hasher::new()));
+            let mut pieces = std::pin::pin!(object.stream_all());
+            while let Some(piece) = pieces.try_next().await? {
+                hasher.update(&piece);
+            }
+            Ok::<_, ObjectError>(hasher.finalize())
+        };
+        let (source_hash, existing_hash) = tokio::try_join!(hash_value(source), hash_value(&existing))?;
+        Ok((source_hash == existing_hash).then_some(existing))
     }
 
     async fn copy_object(&self, info: ObjectInfo, destination: &Key) -> Result<ObjectInfo, ObjectError> {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
-use jesper_client::{DirectoryEntry, ObjectInfo, ProofClaim, RangeProof, ReadAddress};
+use jesper_client::{DirectoryEntry, ObjectInfo, ObjectView, ProofClaim, RangeProof, ReadAddress};
 use jesper_types::{Key, KeyRange};
 
 use super::snapshot::select_snapshot;
@@ -60,8 +60,18 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&source.address.owner).await?;
+        let open_view = async || {
+            let view = client.open_view(&source).await?;
+            if let ObjectView::Snapshot(snapshot) = &view
+                && snapshot.info().namespace.is_none()
+                && !snapshot.has_namespace(namespace).await?
+            {
+                eprintln!("warning: the snapshot has no key of namespace {namespace:?}");
+            }
+            anyhow::Ok(view)
+        };
         if let Some(depth) = depth {
-            let entries = client.open_view(&source).await?.list_directory(prefix, &range, depth.into());
+            let entries = open_view().await?.list_directory(prefix, &range, depth.into());
             let (mut entries, mut is_empty) = (entries.take(max_count as usize), true);
             while let Some(entry) = entries.try_next().await? {
                 is_empty = false;
@@ -76,7 +86,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             return Ok(());
         }
         if source.snapshot.is_some() {
-            let mut entries = client.open_view(&source).await?.list(range, max_count);
+            let mut entries = open_view().await?.list(range, max_count);
             while let Some(info) = entries.try_next().await? {
                 print_entry(&mut printer, &info)?;
             }

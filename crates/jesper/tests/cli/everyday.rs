@@ -170,6 +170,29 @@ fn mv_gives_each_source_its_own_destination() {
 }
 
 #[test]
+fn repeated_mv_of_a_key_does_not_move_the_directory_of_that_name() {
+    let pool = DataPool::start(&["a", "a/x", "b/x"]);
+    pool.run_line("mv lab-00:raw/a lab-00:raw/b").assert_success();
+    pool.run_line("mv lab-00:raw/a lab-00:raw/b").assert_failure(2, "both a deleted key and a directory");
+    assert_eq!(pool.list_keys("ls lab-00:raw"), "a/x b b/x");
+    pool.run_line("mv lab-00:raw/a/ lab-00:raw/c").assert_success();
+    assert_eq!(pool.list_keys("ls lab-00:raw"), "b b/x c/x");
+}
+
+#[test]
+fn repeated_mv_without_clobbering_deletes_only_the_sources_that_are_copied() {
+    let pool = DataPool::start(&["s/copied", "s/other", "s/tagged", "s/waiting", "d/other"]);
+    // An interruption between a copy and its deletion leaves the state that `cp` does.
+    pool.run_line("cp lab-00:raw/s/copied lab-00:raw/d/").assert_success();
+    pool.run_line("cp lab-00:raw/s/tagged lab-00:raw/d/").assert_success();
+    pool.run_line("get lab-00:raw/s/tagged -o value").assert_success();
+    pool.run_line("put value lab-00:raw/s/tagged --metadata sample=new").assert_success();
+    pool.run_line("mv --no-clobber lab-00:raw/s lab-00:raw/d").assert_success();
+    assert_eq!(pool.list_keys("ls lab-00:raw"), "d/copied d/other d/tagged d/waiting s/other s/tagged");
+    assert_eq!(pool.run_line("get lab-00:raw/d/other").into_text(), "d/other");
+}
+
+#[test]
 fn mv_keeps_a_source_that_is_not_copied_or_has_changed() {
     let pool = DataPool::start(&["a"]);
     pool.run_line("user add ada --lab-dir pool/lab-00 --allow read,delete").assert_success();

@@ -22,6 +22,9 @@ pub struct DeletionGuard {
     ignored: HashMap<PathBuf, &'static str>,
     /// The directories whose contents may be on an unmounted disk, with the reason.
     unavailable: HashMap<PathBuf, &'static str>,
+    /// The directories that are known or suspected to replace the source of their keys.
+    suspect_directories: HashSet<PathBuf>,
+    is_forced: bool,
     /// The source of this run.
     current_source: SourceRecord,
     /// Also covers the keys of earlier sources.
@@ -109,6 +112,12 @@ impl DeletionGuard {
         for path in unconfirmed_directories.iter().filter(|path| directories.contains(*path)) {
             unavailable.entry(path.clone()).or_insert(UNCONFIRMED_REASON);
         }
+        let is_new_mount =
+            |path: &Path| mount_points.contains_key(path) && previous.get(path).is_none_or(Option::is_none);
+        let suspect_directories = (unavailable.keys())
+            .filter(|path| !is_forced && (!is_new_mount(path) || unconfirmed_directories.contains(*path)))
+            .cloned()
+            .collect();
         let new_mount_points = mount_points.keys().map(|path| (path.clone(), None));
         let merged_source = SourceRecord {
             mount_points: new_mount_points.chain(previous).collect(),
@@ -119,14 +128,48 @@ impl DeletionGuard {
             directories,
             ignored: scan.ignored.iter().cloned().collect(),
             unavailable: if is_forced { HashMap::new() } else { unavailable },
+            suspect_directories,
+            is_forced,
             current_source: SourceRecord { mount_points, ..SourceRecord::default() },
             merged_source,
         }
     }
 
-    /// Returns the record for the next run. Until `has_deleted_keys`, the keys of earlier sources can remain.
-    pub fn get_source(&self, has_deleted_keys: bool) -> &SourceRecord {
-        if has_deleted_keys { &self.current_source } else { &self.merged_source }
+    /// Returns the record for the next run while the keys of earlier sources can remain.
+    pub fn get_merged_source(&self) -> &SourceRecord {
+        &self.merged_source
+    }
+
+    /// Returns the record for the next run once only the keys of this source and those with `excluded_suffixes` remain.
+    pub fn build_final_source<'a>(&self, excluded_suffixes: impl Iterator<Item = &'a [u8]>) -> SourceRecord {
+        let excluded_paths =
+            Vec::from_iter(excluded_suffixes.map(|suffix| build_source_path(&self.root, suffix)));
+        let excluded_ancestors: HashSet<&Path> =
+            excluded_paths.iter().flat_map(|path| path.ancestors()).collect();
+        let mut source = self.current_source.clone();
+        let is_needed = |path: &Path| {
+            let is_above_root = self.root.starts_with(path);
+            let is_read = is_above_root
+                || self.directories.contains(path)
+                || self.current_source.mount_points.contains_key(path);
+            // Any excluded directory can be a link to a mount point elsewhere.
+            let is_elsewhere = !is_above_root && !path.starts_with(&self.root);
+            let may_have_keys =
+                excluded_ancestors.contains(path) || (is_elsewhere && !excluded_paths.is_empty());
+            may_have_keys && !(self.is_forced && is_read)
+        };
+        let SourceRecord { mount_points, unconfirmed_directories } = self.merged_source.clone();
+        source.mount_points.extend(mount_points.into_iter().filter(|(path, _)| is_needed(path)));
+        source
+            .unconfirmed_directories
+            .extend(unconfirmed_directories.into_iter().filter(|path| is_needed(path)));
+        source
+    }
+
+    /// Returns whether the file at `path` may be on another disk than the other keys of its directories.
+    pub fn is_suspect_file(&self, path: &Path) -> bool {
+        !self.suspect_directories.is_empty()
+            && path.ancestors().any(|path| self.suspect_directories.contains(path))
     }
 
     /// Classifies an object of `size` bytes for whose `key_suffix` the scan has no file.

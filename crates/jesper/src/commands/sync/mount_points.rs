@@ -5,6 +5,7 @@ use std::fs::{self, Metadata};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context as _, Result};
 use jesper_types::{Hash, hash_object};
@@ -20,7 +21,7 @@ pub struct MountPoint {
     /// The path through which the scan reached it.
     pub scanned_path: PathBuf,
     pub identity: Hash,
-    /// Set if another volume can have the same identity: without a UUID, on FUSE or without a birth time and a source.
+    /// Set if another volume can have the same identity: without a UUID, on FUSE or without a precise birth time and a source.
     pub ambiguous_device: Option<u64>,
     /// The identity in a state file of version 2, which stores it under `scanned_path`.
     pub version_2_identity: Hash,
@@ -56,7 +57,10 @@ pub fn list_mount_points(scan: &Scan) -> Result<Vec<MountPoint>> {
         let (uuid, source) = (find_uuid(metadata), mount.and_then(describe_source));
         // A FUSE file system need not implement `statfs`.
         let is_fuse = statfs(path).map_or(true, |status| status.f_type == libc::FUSE_SUPER_MAGIC);
-        let is_ambiguous = uuid.is_none() && (is_fuse || (source.is_none() && metadata.created().is_err()));
+        // mkfs.ext4 and mkfs.btrfs store whole seconds, which disks that are formatted together share.
+        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let has_unique_birth_time = birth_time.is_some_and(|time| time.subsec_nanos() != 0);
+        let is_ambiguous = uuid.is_none() && (is_fuse || (source.is_none() && !has_unique_birth_time));
         let fields = (identify_root(&canonical_path, metadata, uuid.as_deref()), source);
         mount_points.push(MountPoint {
             path: canonical_path,

@@ -214,7 +214,7 @@ mod tests {
         for name in [".jesper-partial-a/0.out", ".jesper-partial-b", "0.out"] {
             fs::write(root.path().join(name), "").unwrap();
         }
-        let scan = scan_directory(root.path(), false, &Exclusions::default()).unwrap();
+        let scan = scan_directory(root.path(), false, &Exclusions::parse(&[]).unwrap()).unwrap();
         assert_eq!((scan.files.len(), scan.ignored.len()), (1, 2));
     }
 
@@ -229,7 +229,8 @@ mod tests {
         symlink("missing", root.path().join("broken")).unwrap();
         symlink(".", root.path().join("loop")).unwrap();
         let list_keys = |follows_external_links, ignored_count| {
-            let scan = scan_directory(root.path(), follows_external_links, &Exclusions::default()).unwrap();
+            let scan = scan_directory(root.path(), follows_external_links, &Exclusions::parse(&[]).unwrap())
+                .unwrap();
             assert_eq!((scan.ignored.len(), scan.errors.len()), (ignored_count, 0));
             Vec::from_iter(scan.files.into_iter().map(|file| String::from_utf8(file.key_suffix).unwrap()))
         };

@@ -13,7 +13,7 @@ use super::attributes::ObjectAttributes;
 use super::comparison::Comparator;
 use super::mount_points::MountPoint;
 use super::paths::{Scan, build_source_path};
-use super::source_volumes::SourceVolumes;
+use super::source_volumes::{SourceVolumes, has_unconfirmed_source};
 
 #[derive(Default)]
 pub struct UnconfirmedSources {
@@ -56,7 +56,9 @@ pub async fn find_unconfirmed_sources(
             continue;
         }
         if !state.has_complete_source {
-            missing_mounts.extend(volumes.find_missing_mount(&path, &info.metadata).map(PathBuf::from));
+            let is_scanned = |path: &Path| directories.contains_key(path);
+            missing_mounts
+                .extend(volumes.find_missing_mount(&path, &info.metadata, is_scanned).map(PathBuf::from));
         }
         let nearest = path.ancestors().skip(1).find_map(|path| directories.get_key_value(path));
         let Some((directory, metadata)) = nearest else { continue };
@@ -74,7 +76,10 @@ pub async fn find_unconfirmed_sources(
         && let Some(info) = objects.try_next().await?
     {
         let file = scan.find_file(&info.key().name()[prefix.name().len()..]);
-        let Some(file) = file.filter(|file| file.status.size > 0) else { continue };
+        let Some(file) = file.filter(|file| file.status.size > 0 && !has_unconfirmed_source(&info.metadata))
+        else {
+            continue;
+        };
         let children = file.path.ancestors().take_while(|path| !boundaries.contains(path));
         let parents =
             Vec::from_iter(children.filter_map(Path::parent).filter(|path| unconfirmed.contains(*path)));

@@ -11,6 +11,8 @@ use super::state::compute_directory_fingerprint;
 
 /// Its value is `DEPTH:VOLUME_ID`, where the depth counts the file's path components below the mount point.
 const VOLUME_NAME: &str = "volume";
+/// Marks an object whose directory was not confirmed as the source of its keys, so that the object confirms nothing.
+const UNCONFIRMED_NAME: &str = "unconfirmed-source";
 
 /// The volumes that are mounted at or below the source directory.
 pub struct SourceVolumes {
@@ -54,15 +56,30 @@ impl SourceVolumes {
         metadata
     }
 
-    /// Returns the mount point that `metadata` records for the file at `path`, unless the same volume is there.
-    pub fn find_missing_mount<'a>(&self, path: &'a Path, metadata: &Metadata) -> Option<&'a Path> {
+    /// Returns the mount point that `metadata` records for the file at `path`, unless the scan has found the same volume there.
+    pub fn find_missing_mount<'a>(
+        &self,
+        path: &'a Path,
+        metadata: &Metadata,
+        is_scanned: impl Fn(&Path) -> bool,
+    ) -> Option<&'a Path> {
         let (mount_point, id) = parse_volume(path, metadata)?;
         // A source directory that is no mount point can be a copy, so equal files confirm it instead.
         let is_checked = self.ids_by_path.contains_key(mount_point)
             || mount_point.parent().is_some_and(|parent| parent.starts_with(&self.root));
-        let is_missing = is_checked && compute_volume_id(mount_point).as_deref() != Some(id);
+        let is_missing =
+            is_checked && (!is_scanned(mount_point) || compute_volume_id(mount_point).as_deref() != Some(id));
         is_missing.then_some(mount_point)
     }
+}
+
+pub fn has_unconfirmed_source(metadata: &Metadata) -> bool {
+    metadata.system.contains_key(UNCONFIRMED_NAME)
+}
+
+pub fn set_unconfirmed_source(metadata: &mut Metadata, is_unconfirmed: bool) {
+    metadata.system.remove(UNCONFIRMED_NAME);
+    metadata.system.extend(is_unconfirmed.then(|| (UNCONFIRMED_NAME.into(), "true".into())));
 }
 
 /// Returns the mount point and the volume id that `metadata` records for the file at `path`.

@@ -18,7 +18,7 @@ use super::exclusions::Exclusions;
 use super::mount_points::list_mount_points;
 use super::paths::{SourceFile, scan_directory};
 use super::source_check::find_unconfirmed_sources;
-use super::source_volumes::SourceVolumes;
+use super::source_volumes::{SourceVolumes, has_unconfirmed_source, set_unconfirmed_source};
 use super::state::SyncState;
 use super::{Options, Outcome, TransferQueue, is_small_file, run_blocking};
 use crate::connection::build_directory_prefix;
@@ -52,7 +52,7 @@ pub async fn upload_directory(
     )?;
     let guard = DeletionGuard::new(&scan, state, &mount_points, unconfirmed, options.force);
     // An interrupted run must not leave keys of an unrecorded mount point.
-    state.save_source(guard.get_source(false))?;
+    state.save_source(guard.get_merged_source())?;
     let total_bytes = scan.files.iter().map(|file| file.status.size).sum();
     let mut queue = TransferQueue::new(context, options, Some(total_bytes));
     for (path, reason) in &scan.ignored {
@@ -67,7 +67,9 @@ pub async fn upload_directory(
         progress: queue.progress.clone(),
         comparator: comparator.clone(),
         volumes,
+        guard,
     });
+    let guard = &uploader.guard;
     // Both sides are sorted by key, so one pass pairs them.
     let mut extra_objects = Vec::new();
     for SourceFile { path, key_suffix, status } in scan.files {
@@ -83,7 +85,7 @@ pub async fn upload_directory(
         }
         if existing.as_ref().is_some_and(|info| {
             let object = ObjectAttributes::from(info);
-            !uploader.volumes.needs_update(&path, &info.metadata)
+            !uploader.needs_source_update(&path, &info.metadata)
                 && has_attributes(&object, &status)
                 && comparator.is_known_copy(&status, &object)
         }) {
@@ -97,15 +99,21 @@ pub async fn upload_directory(
     }
     queue.join_all_transfers().await?;
 
+    let mut excluded_objects = Vec::new();
     if queue.should_delete() {
         while let Some(object) = next_object {
             extra_objects.push((object.header.key, object.size));
             next_object = objects.try_next().await?;
         }
-        extra_objects.retain(|(key, _)| !exclusions.contains(&key.name()[prefix.name().len()..]));
-        delete_extra_objects(&mut queue, &client, &guard, &prefix, extra_objects).await?;
+        let is_excluded = |(key, _): &mut (Key, u64)| exclusions.contains(&key.name()[prefix.name().len()..]);
+        excluded_objects.extend(extra_objects.extract_if(.., is_excluded));
+        delete_extra_objects(&mut queue, &client, guard, &prefix, extra_objects).await?;
     }
-    state.save(guard.get_source(queue.should_delete()))?;
+    let excluded_suffixes = excluded_objects.iter().map(|(key, _)| &key.name()[prefix.name().len()..]);
+    match queue.should_delete() {
+        true => state.save(&guard.build_final_source(excluded_suffixes))?,
+        false => state.save(guard.get_merged_source())?,
+    }
     Ok(queue)
 }
 
@@ -148,6 +156,7 @@ struct Uploader {
     progress: ProgressBar,
     comparator: Arc<Comparator>,
     volumes: SourceVolumes,
+    guard: DeletionGuard,
 }
 
 enum Contents {
@@ -157,6 +166,12 @@ enum Contents {
 }
 
 impl Uploader {
+    /// Returns whether `metadata` no longer describes the source of the unchanged file at `path`.
+    fn needs_source_update(&self, path: &Path, metadata: &Metadata) -> bool {
+        self.volumes.needs_update(path, metadata)
+            || (has_unconfirmed_source(metadata) && !self.guard.is_suspect_file(path))
+    }
+
     async fn upload_file(
         self: Arc<Self>,
         path: PathBuf,
@@ -169,7 +184,7 @@ impl Uploader {
             && let Some(status) =
                 Box::pin(self.comparator.find_equal_file(path.clone(), scanned, info)).await?
         {
-            if !self.volumes.needs_update(&path, &info.metadata)
+            if !self.needs_source_update(&path, &info.metadata)
                 && has_attributes(&info.into(), &FileStatus { changed_ns: scanned.changed_ns, ..status })
             {
                 self.progress.dec_length(scanned.size);
@@ -189,8 +204,9 @@ impl Uploader {
                         .checksum
                         .map_or(has_equal_contents && is_same_file, |stored| stored == checksum)
                 };
-                let metadata =
+                let mut metadata =
                     existing.as_ref().filter(is_equal).map(|info| info.metadata.clone()).unwrap_or_default();
+                set_unconfirmed_source(&mut metadata, self.guard.is_suspect_file(&path));
                 self.volumes.set_volume(&path, metadata)
             };
             let (checksum, reused_bytes) =
