@@ -67,7 +67,7 @@ impl NodeConfig {
         NodeStore { node_directory, data_directory: &self.data_directory }
     }
 
-    /// Gives up the node's store, and formats the data directory for a new one.
+    /// Gives up the node's store, and replaces it by a new one or by the older copy in the data directory.
     pub fn replace_disk(&self, node_directory: &Path) -> Result<(), AdminError> {
         let incarnation = self.select_new_incarnation(&self.load_membership()?);
         self.get_store(node_directory).replace_disk(incarnation).map_err(AdminError::Store)

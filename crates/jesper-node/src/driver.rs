@@ -84,7 +84,7 @@ impl<I: Interceptor> Driver<I> {
         }
         run_ready_tasks().await;
         if let Err(error) = self.node.core.ledger_mut().close_log() {
-            tracing::warn!(%error, "cannot truncate the last segment");
+            tracing::warn!(%error, "cannot record the clean stop");
         }
         check_active_level(self.node.core.membership())
     }

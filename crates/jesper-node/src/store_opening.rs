@@ -18,6 +18,7 @@ pub fn open_core(config: &NodeConfig, node_directory: &Path) -> Result<(Core, Pa
     let disk = Arc::new(store.open_disk()?);
     let store_config = StoreConfig {
         node: Some(node),
+        min_log_position: store.read_min_log_position(&disk)?,
         disk_limit_bytes: config.disk_limit_bytes.unwrap_or(u64::MAX),
         ..StoreConfig::default()
     };
@@ -34,10 +35,7 @@ pub fn open_core(config: &NodeConfig, node_directory: &Path) -> Result<(Core, Pa
         result => result?,
     };
     store_origin::check_origin(&mut ledger, node, &config.data_directory)?;
-    if let Err(error) = store.record_store(&disk) {
-        // A full or read-only node directory must not prevent the start. The node still formats no empty directory.
-        tracing::warn!(%error, "cannot record which store the node uses");
-    }
+    store.record_store(&disk, ledger.durable_position())?;
     for entry in ledger.list_quarantined_data() {
         tracing::warn!(entry.directory, entry.cause, "data is quarantined");
     }

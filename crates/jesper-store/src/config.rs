@@ -9,6 +9,8 @@ pub struct StoreConfig {
     /// The node that uses the store. A shard without `keeps_values` erases the settled values of all other signers.
     /// With `None` it only frees them.
     pub node: Option<NodeId>,
+    /// The position that the log is known to have reached. A store with a shorter log opens under a new incarnation.
+    pub min_log_position: u64,
     /// `has_space` is false once the data directory would exceed this size.
     pub disk_limit_bytes: u64,
     /// File system space that `has_space` keeps free for compaction and purges.
@@ -43,6 +45,7 @@ impl Default for StoreConfig {
     fn default() -> Self {
         Self {
             node: None,
+            min_log_position: 0,
             disk_limit_bytes: u64::MAX,
             min_free_bytes: 64 << 20,
             reserve_bytes: 8 << 20,
@@ -66,6 +69,7 @@ impl StoreConfig {
     pub fn for_simulation() -> Self {
         Self {
             node: None,
+            min_log_position: 0,
             disk_limit_bytes: u64::MAX,
             min_free_bytes: 16 << 10,
             reserve_bytes: 16 << 10,

@@ -26,6 +26,10 @@ pub enum StoreError {
     )]
     OtherStore { data_directory: PathBuf, node_directory: PathBuf },
     #[error(
+        "data_directory {data_directory} holds an older copy of the store that this node last used; mount the node's disk, and start the node again. Only if that store is lost for good, run `jesper node replace-disk --dir {node_directory}`, which keeps the copy's data"
+    )]
+    OlderStore { data_directory: PathBuf, node_directory: PathBuf },
+    #[error(
         "{0} still holds a store, so nothing was changed; mount the new disk there or empty the directory first"
     )]
     NotEmpty(PathBuf),

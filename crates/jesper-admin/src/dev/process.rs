@@ -95,7 +95,9 @@ impl DevNode {
         let config = NodeConfig::load(&self.directory)?;
         let store = config.get_store(&self.directory);
         match store.lock_disk() {
-            Err(StoreError::NoStore { .. }) => config.replace_disk(&self.directory),
+            Err(StoreError::NoStore { .. } | StoreError::OlderStore { .. }) => {
+                config.replace_disk(&self.directory)
+            }
             Err(StoreError::OtherStore { .. }) => store.remove_record().map_err(AdminError::Store),
             // The node's log reports any other error.
             _ => Ok(()),

@@ -9,12 +9,13 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::data_file::DataFile;
 use super::ownership::{LOCK_FILE, SUBDIRECTORY_MARKER, find_foreign_entry};
-use super::{Disk, DiskFile, FileInfo};
+use super::{Disk, DiskFile, FileInfo, PositionFile, raise_generation};
 use crate::StoreError;
 use crate::log::IDENTITY_FILE;
 
@@ -27,6 +28,7 @@ pub struct FileDisk {
     /// Locked too, which still excludes local processes if the lock file is deleted.
     directory: Arc<File>,
     lock_file: File,
+    position_file: Mutex<Option<PositionFile>>,
 }
 
 impl FileDisk {
@@ -67,7 +69,7 @@ impl FileDisk {
         let lock_file = acquire_lock(open_entry(&directory, LOCK_FILE, OFlags::WRONLY | OFlags::CREATE)?)?;
         // After an interrupted format, only the lock file shows that this is a data directory.
         directory.sync_all()?;
-        Ok(Self { path, directory: Arc::new(directory), lock_file })
+        Ok(Self { path, directory: Arc::new(directory), lock_file, position_file: Mutex::default() })
     }
 
     /// Returns a path that leads this process to the opened directory, whatever happens to the directory's own path.
@@ -79,6 +81,11 @@ impl FileDisk {
     /// Creates the subdirectory `name` for other state of the node, unless it exists.
     pub fn create_subdirectory(&self, name: &str) -> io::Result<()> {
         self.create_file(&format!("{name}/{SUBDIRECTORY_MARKER}")).map(drop)
+    }
+
+    /// Makes `file` receive the later log positions and the clean stop.
+    pub(crate) fn set_position_file(&self, file: PositionFile) {
+        *self.position_file.lock() = Some(file);
     }
 
     fn open_directory(&self, name: impl AsRef<Path>) -> io::Result<File> {
@@ -201,6 +208,20 @@ impl Disk for FileDisk {
         match is_attached().unwrap_or_else(|error| !is_missing(error)) {
             true => Ok(()),
             false => Err(StoreError::Detached(self.path.clone())),
+        }
+    }
+
+    fn record_log_position(&self, position: u64) {
+        if let Some(file) = &mut *self.position_file.lock() {
+            // After a failure the file keeps an earlier position, until the next batch replaces that.
+            let _ = file.set_log_position(position);
+        }
+    }
+
+    fn record_stop(&self) -> io::Result<()> {
+        match &mut *self.position_file.lock() {
+            Some(file) => file.set_generation(raise_generation(self, 0)?),
+            None => Ok(()),
         }
     }
 

@@ -6,11 +6,13 @@
 mod bad_blocks;
 mod data_file;
 mod file;
+mod generation;
 mod memory;
 mod memory_file;
 mod ownership;
 #[cfg(target_os = "linux")]
 mod page_cache;
+mod position_file;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -20,8 +22,10 @@ pub(crate) use bad_blocks::{
     BLOCK_BYTES, is_confirmed_damage, is_media_error, read_with_filler, replace_bad_block,
 };
 pub use file::FileDisk;
+pub(crate) use generation::{raise_generation, read_generation};
 pub use memory::MemoryDisk;
 pub use ownership::open_lock_file;
+pub(crate) use position_file::{PositionFile, StorePosition};
 
 use crate::StoreError;
 
@@ -54,6 +58,12 @@ pub trait Disk: Send + Sync {
     fn get_available_bytes(&self) -> io::Result<u64>;
     /// Fails if the store is no longer at the path where it was opened, so that a restart would not find it.
     fn check_attachment(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+    /// Records outside this disk that the log is durable up to `position`, so that an earlier copy is recognized.
+    fn record_log_position(&self, _position: u64) {}
+    /// Records a clean stop, after which the node refuses every earlier copy of this disk.
+    fn record_stop(&self) -> io::Result<()> {
         Ok(())
     }
     /// Returns a number that the authors of stored values cannot predict.

@@ -17,7 +17,7 @@ use super::checkpoint::load_checkpoint;
 use super::event::Event;
 use super::record::{RECORD_FRAME_HINT, create_leaf};
 use super::{DurableState, Ledger, StoredRecord};
-use crate::log::identity::{ROLLBACK_FILE, read_identity};
+use crate::log::identity::{ROLLBACK_FILE, is_rollback_marked, mark_rollback, read_identity};
 use crate::log::{EntryKind, ReplayCursor, SegmentLog, describe_undecodable_entry, format_disk};
 use crate::{Disk, StoreConfig, StoreError};
 
@@ -50,7 +50,7 @@ impl Ledger {
     /// Moves any earlier store on `disk` to the quarantine, and returns an empty ledger.
     pub fn format(disk: Arc<dyn Disk>, config: StoreConfig, incarnation: u64) -> Result<Self, StoreError> {
         format_disk(&*disk, incarnation)?;
-        Self::open(disk, config)
+        Self::open(disk, StoreConfig { min_log_position: 0, ..config })
     }
 
     /// Recovers the ledger on `disk`. All recovered state is durable. If the last batch is damaged, or a record that
@@ -101,16 +101,24 @@ impl Ledger {
         ledger.load_reservations()?;
         ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
         ledger.log.finish_recovery(recovery)?;
+        let (position, min_position) = (ledger.durable_position(), ledger.log.config().min_log_position);
+        if position < min_position {
+            tracing::warn!(
+                position,
+                min_position,
+                "the log has lost synced entries; taking a new incarnation"
+            );
+            mark_rollback(&*disk)?;
+        }
         let importing_ids = Vec::from_iter(ledger.state.import_extents.keys().copied());
         importing_ids.iter().for_each(|shard_id| ledger.abort_import(shard_id));
         ledger.release_orphaned_reservations();
         if !damaged.is_empty() {
             ledger.quarantine_damaged_shards(&damaged)?;
-            disk.create_file(ROLLBACK_FILE)?;
-            disk.sync_directory()?;
+            mark_rollback(&*disk)?;
             ledger.drop_damaged_shards(damaged);
         }
-        if disk.list_files()?.iter().any(|file| file.name == ROLLBACK_FILE) {
+        if is_rollback_marked(&*disk)? {
             ledger.replace_incarnation(&*disk)?;
         }
         if ledger.update_unreserved_bytes(identity.version < REMOVAL_SPACE_VERSION)

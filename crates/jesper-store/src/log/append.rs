@@ -67,13 +67,15 @@ impl SegmentLog {
     /// file durably, so recovery then knows that a corrupt last sector hides none.
     pub(crate) fn close_active_file(&mut self) -> io::Result<()> {
         self.stop_writes();
+        let record_result = self.disk.record_stop();
         // On a full file system, another program could take the space that is allocated ahead.
         let can_truncate = self.writing.is_empty() && self.reserve == ReserveState::Allocated;
         match self.active_file.as_ref().zip(self.get_active_segment()).filter(|_| can_truncate) {
-            Some((active, segment)) => {
-                active.file.truncate(segment.get_stored_length() + SYNC_MARKER_BYTES as u64)
-            }
-            None => Ok(()),
+            Some((active, segment)) => active
+                .file
+                .truncate(segment.get_stored_length() + SYNC_MARKER_BYTES as u64)
+                .and(record_result),
+            None => record_result,
         }
     }
 
@@ -195,6 +197,7 @@ impl SegmentAppend {
             disk.sync_directory().map_err(make_fatal)?;
         }
         let end_offset = self.offset + self.bytes.len() as u64;
+        disk.record_log_position(self.segment_start + end_offset);
         write_sync_marker(file, self.segment_start, end_offset, self.salt)?;
         active.parity.append_bytes(disk, &name, file, self.offset, &self.bytes, &self.parity_lock);
         Ok(active)

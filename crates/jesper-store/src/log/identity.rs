@@ -1,6 +1,6 @@
 //! The identity file, whose presence marks a formatted data directory.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::hash_object;
@@ -48,6 +48,16 @@ pub fn format_disk(disk: &dyn Disk, incarnation: u64) -> Result<(), StoreError> 
 /// Returns the id of the store on `disk`, which its copies share.
 pub(crate) fn read_store_id(disk: &dyn Disk) -> Result<String, StoreError> {
     Ok(hex::encode(&hash_object("jesper.store-id", &read_identity(disk)?.salt)[..16]))
+}
+
+/// Makes the next start take a new incarnation.
+pub(crate) fn mark_rollback(disk: &dyn Disk) -> io::Result<()> {
+    disk.create_file(ROLLBACK_FILE)?;
+    disk.sync_directory()
+}
+
+pub(crate) fn is_rollback_marked(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list_files()?.iter().any(|file| file.name == ROLLBACK_FILE))
 }
 
 /// Returns whether a node has written to the store on `disk`.

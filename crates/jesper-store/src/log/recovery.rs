@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::append::{ActiveFile, write_sync_marker};
 use super::frame::{SYNC_MARKER_BYTES, has_unknown_kind};
 use super::identity::{
-    CHECKPOINT_FILE, DAMAGE_FILE, FORMAT_VERSION, IDENTITY_FILE, ROLLBACK_FILE, read_identity, write_identity,
+    CHECKPOINT_FILE, DAMAGE_FILE, FORMAT_VERSION, IDENTITY_FILE, mark_rollback, read_identity, write_identity,
 };
 use super::operation::TEMPORARY_FILE;
 use super::parity::{
@@ -144,8 +144,7 @@ impl SegmentLog {
     fn keep_damaged_tail(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
         let start = self.durable_position + self.writing.len() as u64;
         // The truncated segment can look like that of a clean stop, so the request must be durable first.
-        self.disk.create_file(ROLLBACK_FILE)?;
-        self.disk.sync_directory()?;
+        mark_rollback(&*self.disk)?;
         // On a full file system, the space that is allocated ahead may be all that remains of the reserve.
         let segment = self.segments.last_mut().expect("a tail is part of the last segment");
         let length = (start - segment.name.get_start() + bytes.len() as u64).next_multiple_of(BLOCK_BYTES);

@@ -25,15 +25,49 @@ impl TestDirectories {
         NodeStore { node_directory: self.root.path(), data_directory: &self.data_directory }
     }
 
-    /// Opens and records the store as a node does, writes to it, and returns its incarnation.
-    fn run_node(&self) -> Result<u64, StoreError> {
+    /// Opens and records the store as a node does.
+    fn start_node(&self) -> Result<Ledger, StoreError> {
         let disk = Arc::new(self.get_store().open_disk()?);
-        let mut ledger = Ledger::open(disk.clone(), StoreConfig::for_simulation())?;
-        self.get_store().record_store(&disk)?;
-        ledger.put_metadata(b"key", vec![1]);
-        let result = ledger.take_write_batch().unwrap().execute();
-        ledger.finish_write_batch(result).map(|()| ledger.incarnation())
+        let min_log_position = self.get_store().read_min_log_position(&disk)?;
+        let ledger =
+            Ledger::open(disk.clone(), StoreConfig { min_log_position, ..StoreConfig::for_simulation() })?;
+        self.get_store().record_store(&disk, ledger.durable_position()).map(|()| ledger)
     }
+
+    /// Starts the node, writes to its store, ends as by a crash, and returns its incarnation.
+    fn run_node(&self) -> Result<u64, StoreError> {
+        let mut ledger = self.start_node()?;
+        save_entry(&mut ledger, b"key");
+        Ok(ledger.incarnation())
+    }
+
+    /// Copies the data directory's files to the directory `name`.
+    fn create_backup(&self, name: &str) {
+        let backup = self.root.path().join(name);
+        fs::create_dir(&backup).unwrap();
+        for name in list_names(&self.data_directory) {
+            fs::copy(self.data_directory.join(&name), backup.join(&name)).unwrap();
+        }
+    }
+
+    /// Exchanges the data directory with the directory `name`.
+    fn swap_with_backup(&self, name: &str) {
+        let [backup, temporary] = [name, "swapped"].map(|name| self.root.path().join(name));
+        fs::rename(&self.data_directory, &temporary).unwrap();
+        fs::rename(&backup, &self.data_directory).and_then(|()| fs::rename(temporary, backup)).unwrap();
+    }
+
+    fn assert_older_store(&self) {
+        let names = list_names(&self.data_directory);
+        assert!(matches!(self.run_node(), Err(StoreError::OlderStore { .. })));
+        assert_eq!(list_names(&self.data_directory), names);
+    }
+}
+
+fn save_entry(ledger: &mut Ledger, key: &[u8]) {
+    ledger.put_metadata(key, vec![1]);
+    let result = ledger.take_write_batch().unwrap().execute();
+    ledger.finish_write_batch(result).unwrap();
 }
 
 fn list_names(directory: &Path) -> Vec<String> {
@@ -102,17 +136,87 @@ fn an_interrupted_replacement_can_be_repeated() {
 }
 
 #[test]
-fn a_replacement_before_the_first_start_keeps_the_founding_incarnation() {
+fn a_replacement_in_a_node_directory_from_before_the_first_start_changes_the_incarnation() {
     let directories = TestDirectories::new();
     directories.get_store().replace_disk(7).unwrap();
+    assert_eq!(directories.run_node().unwrap(), 7);
+}
+
+#[test]
+fn the_original_of_a_moved_store_is_refused_after_one_start_from_the_copy() {
+    let directories = TestDirectories::new();
+    directories.run_node().unwrap();
+    directories.create_backup("other");
+    directories.swap_with_backup("other");
+    drop(directories.start_node().unwrap());
+    directories.swap_with_backup("other");
+    directories.assert_older_store();
+    fs::remove_file(directories.root.path().join("store-id")).unwrap();
+    directories.assert_older_store();
+    directories.swap_with_backup("other");
     assert_eq!(directories.run_node().unwrap(), 0);
 }
 
 #[test]
-fn a_store_that_replaces_a_damaged_one_needs_no_new_record() {
+fn a_backup_of_a_running_node_never_keeps_its_incarnation() {
+    for is_clean_stop in [false, true] {
+        let directories = TestDirectories::new();
+        let mut ledger = directories.start_node().unwrap();
+        save_entry(&mut ledger, b"earlier");
+        directories.create_backup("backup");
+        save_entry(&mut ledger, b"later");
+        if is_clean_stop {
+            ledger.close_log().unwrap();
+        }
+        drop(ledger);
+        directories.swap_with_backup("backup");
+        if is_clean_stop {
+            directories.assert_older_store();
+            for _ in 0..2 {
+                directories.get_store().replace_disk(7).unwrap();
+            }
+        }
+        let incarnation = directories.run_node().unwrap();
+        let ledger = directories.start_node().unwrap();
+        assert!(incarnation > 0 && ledger.incarnation() == incarnation);
+        assert!(ledger.get_metadata(b"earlier").is_some() && ledger.get_metadata(b"later").is_none());
+        drop(ledger);
+        // The node has given up the store with the later entry.
+        directories.swap_with_backup("backup");
+        directories.assert_older_store();
+    }
+}
+
+#[test]
+fn an_earlier_or_unwritten_position_accepts_the_latest_store_and_a_corrupt_one_refuses_it() {
+    let directories = TestDirectories::new();
+    let path = directories.root.path().join("store-position");
+    directories.run_node().unwrap();
+    let earlier_record = fs::read(&path).unwrap();
+    for record in [&earlier_record[..], &[], &vec![0; earlier_record.len()]] {
+        directories.start_node().unwrap().close_log().unwrap();
+        fs::write(&path, record).unwrap();
+        assert_eq!(directories.run_node().unwrap(), 0);
+    }
+    for index in 0..earlier_record.len() {
+        let mut record = earlier_record.clone();
+        record[index] ^= 1;
+        fs::write(&path, record).unwrap();
+        let message = directories.run_node().unwrap_err().to_string();
+        assert!(message.contains("store-position: the file is corrupt"), "{message}");
+    }
+}
+
+#[test]
+fn a_store_that_replaces_a_damaged_one_is_accepted() {
     let directories = TestDirectories::new();
     directories.run_node().unwrap();
-    format_disk(&directories.get_store().open_disk().unwrap(), 7).unwrap();
+    let (store, config) = (directories.get_store(), StoreConfig::for_simulation());
+    let disk = Arc::new(store.open_disk().unwrap());
+    let config = StoreConfig { min_log_position: store.read_min_log_position(&disk).unwrap(), ..config };
+    let ledger = Ledger::format(disk.clone(), config, 7).unwrap();
+    store.record_store(&disk, ledger.durable_position()).unwrap();
+    drop((ledger, disk));
     assert_eq!(directories.run_node().unwrap(), 7);
 }
 

@@ -25,7 +25,7 @@ pub struct Arguments {
 enum NodeCommand {
     /// Run a node in the foreground until SIGTERM or SIGINT
     Run(Box<super::node_run::Arguments>),
-    /// Give a stopped node whose data is lost a new store in its empty data directory
+    /// Give a stopped node whose data is lost a new store in its empty data directory, or accept a backup there
     ReplaceDisk(super::node_replace_disk::Arguments),
     /// Create a node's directory and add the node to the lab
     Add(Box<AddArguments>),

@@ -1,4 +1,4 @@
-//! `jesper node replace-disk`: gives a node whose data is lost a new store.
+//! `jesper node replace-disk`: gives a node whose data is lost a new store, or accepts an older copy.
 
 use std::path::PathBuf;
 
@@ -22,7 +22,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     context.print_result(
         &json!({ "node": node, "data_directory": data_directory }),
         format_args!(
-            "{data_directory} holds a new store for {node}. Start the node; it fetches its shards again."
+            "{data_directory} replaces the lost store of {node}. Start the node; it fetches its shards again."
         ),
     )
 }
