@@ -120,6 +120,8 @@ class NodeSupervisor:
             data.rename(temporary)
             if fault.kind == FaultKind.RESTORE_DISK:
                 backup.rename(data)
+                # The node would refuse the backup, unless its node directory cannot tell.
+                (self.directory / "store-position").unlink(missing_ok=True)
         if fault.kind in (FaultKind.EMPTY_DISK, FaultKind.DAMAGE_DISK):
             data.mkdir(exist_ok=True)
             command = [str(self.programs.new_directory / "jesper"), "node", "replace-disk", f"--dir={self.directory}"]

@@ -135,7 +135,9 @@ def test_restored_backups_convict_nobody(start_pool, tmp_path):
         pool.kill_nodes(*OWNER_NODES)
         for node in OWNER_NODES:
             shutil.rmtree(pool.get_node_directory(node) / "data")
-            shutil.move(tmp_path / node / "data", pool.get_node_directory(node))
+            # With the current record of its position, the node would detect the rollback by itself.
+            for name in ("data", "store-position"):
+                shutil.move(tmp_path / node / name, pool.get_node_directory(node) / name)
         pool.start_nodes(*OWNER_NODES)
     pool.wait_for_five_copies()
     assert_available(pool)

@@ -12,6 +12,7 @@ import pytest
 
 from regressions.harness.disk_faults import mount_ext4
 from regressions.harness.pool import Pool
+from regressions.harness.store_position import forget_store_positions
 from regressions.harness.support import MIB, require
 
 ADDRESS = "lab-00:data/key"
@@ -80,6 +81,7 @@ def check_rollback(is_control, roll_back):
         pool.stop_nodes(restored, signal.SIGTERM)
         for node in [] if is_control else restored:
             roll_back(pool, node)
+            forget_store_positions(pool, [node])
         pool.start_nodes([*restored, *replicas[3:]])
         read_value = lambda: pool.get_value(ADDRESS, pool.create_client("lab-01"), "10s")
         answers = [read_value()]

@@ -7,6 +7,7 @@ import pytest
 
 from regressions.harness.disk_faults import fill_file_system, mount_ext4, pause_process
 from regressions.harness.pool import Pool
+from regressions.harness.store_position import forget_store_positions
 from regressions.harness.support import wait_until
 from regressions.multiple_faults.test_corrupt_sync_marker_costs_incarnation import find_last_frame
 from regressions.multiple_faults.test_two_rollbacks_lose_write import SYNC_MARKER_KIND
@@ -44,6 +45,7 @@ def test_corrupt_marker_hides_zeroed_batch(is_control):
                 end_offset = len(file.read().rstrip(b"\0"))
                 file.seek(marker_offset)
                 file.write((b"U" * (SYNC_MARKER_BYTES + is_control)).ljust(end_offset - marker_offset, b"\0"))
+        forget_store_positions(pool, pool.nodes[1:4])
         pool.start_nodes(pool.nodes[1:])
         pool.wait_until_listening(pool.nodes[1:])
         for _ in range(5):

@@ -10,6 +10,7 @@ import subprocess
 
 from regressions.harness.jobs import set_job_setting
 from regressions.harness.pool import Pool
+from regressions.harness.store_position import forget_store_positions
 from regressions.harness.support import require_within, wait_until
 
 LAYOUT = ["--labs=12", "--nodes-per-lab=1", "--min-requesters=1", "--tier=0,100KB,200", "--tier=1,1MB,1000"]
@@ -50,6 +51,7 @@ def check_quota(is_control, restarts_before_recount):
         if not is_control:
             shutil.rmtree(pool.get_data_directory(node))
             backup.rename(pool.get_data_directory(node))
+            forget_store_positions(pool, [node])
         if restarts_before_recount:
             other_nodes = pool.nodes[1:]
             pool.signal_nodes(other_nodes, signal.SIGSTOP)

@@ -8,6 +8,7 @@ import time
 
 from regressions.harness.disk_faults import remove_parity_files
 from regressions.harness.pool import Pool
+from regressions.harness.store_position import forget_store_positions
 from regressions.old_disks.support import create_backups, restore_backups
 
 ADDRESS = "lab-00:data/key"
@@ -47,6 +48,7 @@ def check_rollbacks(is_control, has_zeroed_sector=False):
         for node in restored:
             if has_zeroed_sector:
                 damage_last_batch(pool.get_data_directory(node))
+                forget_store_positions(pool, [node])
             else:
                 restore_backups(pool, [node])
         late_nodes = [writer, replicas[2]]

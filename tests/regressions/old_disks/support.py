@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.network_faults import enable_firewall
+from regressions.harness.store_position import forget_store_positions
 from regressions.harness.support import MissedTriggerError, require_within, wait_until
 
 ADDRESS = "lab-00:data/key"
@@ -25,12 +26,14 @@ def copy_directories(pool, nodes):
 
 
 def restore_backups(pool, nodes):
+    forget_store_positions(pool, nodes)
     for node in nodes:
         shutil.rmtree(pool.get_data_directory(node))
         shutil.move(pool.root / node, pool.get_data_directory(node))
 
 
 def swap_with_backups(pool, nodes):
+    forget_store_positions(pool, nodes)
     for node in nodes:
         directory, backup, temporary = pool.get_data_directory(node), pool.root / node, pool.root / "swapped"
         directory.rename(temporary)

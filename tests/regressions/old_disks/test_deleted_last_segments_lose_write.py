@@ -6,6 +6,7 @@
 import os
 
 from regressions.harness.pool import Pool
+from regressions.harness.store_position import forget_store_positions
 from regressions.harness.support import MissedTriggerError, require
 
 from .support import ADDRESS
@@ -32,6 +33,7 @@ def test_deleted_last_segments_lose_write(is_control):
             if NEW_VALUE.encode() not in last_segment.read_bytes():
                 raise MissedTriggerError(f"the last segment of {node} lacks the write")
             last_segment.unlink()
+            forget_store_positions(pool, [node])
         pool.start_nodes([*truncated, *lagging])
         answer = pool.get_value(ADDRESS, pool.create_client("lab-01"), "20s")
         assert answer != (0, "old"), f"expected {NEW_VALUE!r} or a refusal, got {answer}"

@@ -9,6 +9,7 @@ import subprocess
 import time
 
 from regressions.harness.pool import Pool
+from regressions.harness.store_position import forget_store_positions
 from regressions.harness.support import measure_wait, write_files
 
 
@@ -35,6 +36,7 @@ def test_restored_pool_stuck_after_split(is_control):
         for node in pool.nodes:
             shutil.rmtree(pool.get_data_directory(node))
             shutil.move(pool.root / node, pool.get_data_directory(node))
+        forget_store_positions(pool, pool.nodes)
         pool.start_nodes(pool.nodes)
 
         def repair_and_read():
