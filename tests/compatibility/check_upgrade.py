@@ -139,6 +139,7 @@ def check_rolling_upgrade(upgrade: Upgrade) -> None:
             assert value == upgrade.saved_values[lab, full_key], (lab, full_key)
 
     def restart_node(workspace: Workspace, node: str, key: str) -> None:
+        assert new.sum_metric("rejected_connections_total") == 0, "a node could not decode what a peer sent"
         old.stop_node(node, random.choice([signal.SIGTERM, signal.SIGKILL]))
         workspace.run_command(f"dev start --dir pool {node}")
         with ThreadPoolExecutor(len(LABS)) as executor:

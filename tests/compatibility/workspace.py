@@ -8,6 +8,7 @@ import shlex
 import signal
 import subprocess
 import time
+import urllib.request
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -52,6 +53,14 @@ class Workspace:
             os.kill(int(pid_file.read()), stop_signal)
             # The node holds this lock until its last thread has exited.
             fcntl.flock(pid_file, fcntl.LOCK_SH)
+
+    def sum_metric(self, name: str) -> int:
+        """Returns the total of the metric `jesper_NAME` over all nodes, which must be running."""
+        lines = []
+        for row in self.read_rows("dev status --dir pool"):
+            with urllib.request.urlopen(f"http://{row['metrics_address']}/metrics") as response:
+                lines += response.read().decode().splitlines()
+        return sum(int(line.split()[1]) for line in lines if line.startswith(f"jesper_{name} "))
 
     def list_problem_kinds(self) -> set[str]:
         return {problem["kind"] for problem in self.read_rows("status")[0]["problems"]}

@@ -17,7 +17,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::connection_limit::SharePermit;
 use crate::datagram_cipher::DatagramSecrets;
-use crate::datagram_path::DatagramPath;
+use crate::datagram_path::{DatagramPath, MIN_DATAGRAM_LEVEL};
 use crate::datagram_socket::DatagramSocket;
 use crate::endpoint::LinkGuard;
 use crate::frame::{
@@ -210,6 +210,7 @@ impl Connection {
     fn receive_datagrams(&mut self, waker: &Waker) -> Result<usize, NetError> {
         if let Some((secrets, source)) = self.path_setup.take_if(|_| self.dispatcher.has_hello)
             && self.dispatcher.is_control_lane
+            && self.dispatcher.guard.link.remote_level.get() >= Some(&MIN_DATAGRAM_LEVEL)
         {
             self.path = match source {
                 DatagramSource::Dialer => DatagramPath::new_dialer(&self.stream, secrets),

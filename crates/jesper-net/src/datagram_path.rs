@@ -20,6 +20,8 @@ use crate::sequencer::{DatagramHeader, Sequencer};
 use crate::statistics::Counters;
 use crate::stream::SecureStream;
 
+/// Earlier levels have another [`DatagramHeader`], so a connection with one of them uses only TCP.
+pub(crate) const MIN_DATAGRAM_LEVEL: jesper_types::Level = 6;
 /// A probe costs two packets, which a short-lived connection would not regain.
 const STREAM_WRITES_BEFORE_PROBE: u32 = 3;
 /// The time until the next probe doubles with each unanswered probe and each loss, within these bounds.

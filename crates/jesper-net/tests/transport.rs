@@ -513,6 +513,18 @@ async fn a_datagram_is_delivered_although_its_connection_closes_at_once() {
 }
 
 #[tokio::test]
+async fn a_client_of_level_5_gets_no_datagram() {
+    let mut node = TestNode::start(1).await;
+    let (client, address) =
+        (Endpoint::new_client(create_identity(2).with_levels(5..=5)), node.address.clone());
+    for _ in 0..40 {
+        exchange_echo(&client, &mut node, &address, 100).await;
+    }
+    assert!(client.read_statistics().sent_datagrams > 0, "the client sent no probe");
+    assert_eq!(node.endpoint.read_statistics().sent_datagrams, 0);
+}
+
+#[tokio::test]
 async fn a_node_whose_udp_port_is_taken_serves_over_tcp() {
     let (socket, address) = loop {
         let address = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap().local_addr().unwrap();

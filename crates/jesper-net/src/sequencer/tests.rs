@@ -254,6 +254,26 @@ fn all_frames_arrive_once_and_in_order_under_loss_and_jitter() {
 }
 
 #[test]
+fn released_encodings_are_unchanged() {
+    let encode_header = |kind| {
+        let header = DatagramHeader { offset: 1, stream_end: 2, acknowledged_offset: 3, kind };
+        borsh::to_vec(&header).unwrap()
+    };
+    let offsets = [1u64, 2, 3].map(u64::to_le_bytes).concat();
+    assert_eq!(
+        encode_header(DatagramKind::Initiating { max_delay_ms: 4 }),
+        [&offsets[..], &[0, 4, 0]].concat()
+    );
+    assert_eq!(encode_header(DatagramKind::Reply { delay_ms: 4 }), [&offsets[..], &[1, 4, 0]].concat());
+    for (tag, cause) in
+        [ResendCause::Unprompted, ResendCause::StoppedTimer, ResendCause::Loss].into_iter().enumerate()
+    {
+        let resend = Resend { offset: 1, acknowledged_offset: 2, cause, frames: vec![5] };
+        assert_eq!(borsh::to_vec(&resend).unwrap(), [&offsets[..16], &[tag as u8, 1, 0, 0, 0, 5]].concat());
+    }
+}
+
+#[test]
 fn rejects_impossible_offsets_and_bounds_early_datagrams() {
     let (now, cause) = (Instant::now(), ResendCause::Loss);
     let mut sequencer = Sequencer::new(now, LATENCY, Arc::default());
