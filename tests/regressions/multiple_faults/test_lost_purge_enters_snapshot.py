@@ -5,7 +5,9 @@ The control keeps the two surviving replicas up, so the possible loss loses no w
 
 import contextlib
 import os
+import tempfile
 import time
+from pathlib import Path
 
 from regressions.harness.network_faults import enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
@@ -25,6 +27,14 @@ def test_lost_purge_enters_snapshot(is_control):
         assert result.returncode == (3 if is_control else 6), describe_result(result)
 
 
+def test_sync_skips_value_after_lost_purge(is_control):
+    source = Path(tempfile.mkdtemp())
+    with lose_purge(is_control, source=source) as (run_with_new_client, address):
+        assert run_with_new_client("sync", source, "lab-00:raw").returncode == 0
+        result = run_with_new_client("get", address)
+        assert result.returncode == 0, describe_result(result)
+
+
 def test_lagging_replica_hides_purged_chunks(is_control):
     with lose_purge(is_control, has_lagging_chunk_replica=True) as (run_with_new_client, _):
         # Each client selects its own replica for reads without a quorum.
@@ -34,7 +44,8 @@ def test_lagging_replica_hides_purged_chunks(is_control):
 
 
 @contextlib.contextmanager
-def lose_purge(is_control, has_lagging_chunk_replica=False):
+def lose_purge(is_control, has_lagging_chunk_replica=False, source=None):
+    """With a `source` directory, `sync` uploads the value from there."""
     with Pool(*LAYOUT, is_text=False) as pool:
         enable_firewall(pool)
         pool.start_all()
@@ -45,7 +56,11 @@ def lose_purge(is_control, has_lagging_chunk_replica=False):
         time.sleep(3)
         if not (address := find_separate_address(pool)):
             raise MissedTriggerError("every shard shares a replica with that of the chunks")
-        pool.run_checked("put", "-", address, input_bytes=os.urandom(MIB))
+        if source:
+            (source / address.rpartition("/")[2]).write_bytes(os.urandom(MIB))
+            pool.run_checked("sync", source, "lab-00:raw")
+        else:
+            pool.run_checked("put", "-", address, input_bytes=os.urandom(MIB))
         # A split separates the chunks from a snapshot's upload marker, whose watermark excludes lagging replicas.
         for index in range(10 * has_lagging_chunk_replica):
             pool.run_checked("namespace", "create", f"namespace-{index}")

@@ -85,9 +85,24 @@ impl Upload {
 impl Client {
     /// Returns the possible losses in the ranges that hold the chunks of this client's lab.
     pub async fn list_chunk_losses(&self) -> ObjectResult<Vec<ShardId>> {
-        let start = Key::new(CHUNKS_NAMESPACE, "").expect("the namespace is valid");
-        let shards = self.records().list_shards(self.lab(), &KeyRange::prefix(start.as_bytes())).await?;
+        self.list_losses_in(&[&Key::get_namespace_range(CHUNKS_NAMESPACE)]).await
+    }
+
+    /// Returns the possible losses that can have left a value of this lab's `keys` without its chunks: those of the chunks,
+    /// and those of the keys, which can undo a removal whose chunks are gone.
+    pub async fn list_value_losses(&self, keys: &KeyRange) -> ObjectResult<Vec<ShardId>> {
+        self.list_losses_in(&[&Key::get_namespace_range(CHUNKS_NAMESPACE), keys]).await
+    }
+
+    async fn list_losses_in(&self, ranges: &[&KeyRange]) -> ObjectResult<Vec<ShardId>> {
+        let listings = ranges.iter().map(|range| self.records().list_shards(self.lab(), range));
+        let shards = future::try_join_all(listings).await?.concat();
         Ok(self.records().list_possible_losses(&shards).iter().map(|loss| loss.get_id()).collect())
+    }
+
+    async fn may_lack_chunks(&self, key: &Key) -> ObjectResult<bool> {
+        let range = KeyRange { start: key.as_bytes().into(), end: Some([key.as_bytes(), &[0]].concat()) };
+        Ok(!self.list_value_losses(&range).await?.is_empty())
     }
 
     /// Returns the retained versions of this lab that lack a chunk, by key and newest first. It reads nothing
@@ -148,10 +163,10 @@ impl Client {
         }
     }
 
-    /// Returns whether a possible loss in `_chunks` has removed a chunk of this lab's version `info`.
+    /// Returns whether a possible loss has left this lab's version `info` without a chunk.
     pub async fn has_lost_chunk(&self, info: &ObjectInfo) -> ObjectResult<bool> {
         let Some(id) = info.upload_id else { return Ok(false) };
-        if self.list_chunk_losses().await?.is_empty() {
+        if !self.may_lack_chunks(info.key()).await? {
             return Ok(false);
         }
         match Box::pin(self.require_no_lost_chunk(&info.header, id)).await {
@@ -170,7 +185,7 @@ impl Client {
         let client = self.new_session();
         // The quorums of this listing reveal each seal of the chunks' shards.
         match client.list_chunks(&ChunkKeys::new(&header.key, id)).try_for_each(|_| future::ok(())).await {
-            Ok(()) if self.list_chunk_losses().await?.is_empty() => return Ok(()),
+            Ok(()) if !self.may_lack_chunks(&header.key).await? => return Ok(()),
             Ok(()) | Err(ObjectError::Record(Error::PossibleLoss { .. })) => {}
             Err(error) => return Err(error),
         }

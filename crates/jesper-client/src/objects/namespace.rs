@@ -33,7 +33,7 @@ const MAX_READS_IN_FLIGHT: usize = 32;
 /// Distinguishes the record that removes a deleted namespace's period from the record of its deletion.
 const UNLIMITED_RETENTION_METADATA: &[u8] = b"forever";
 
-/// A visibility never changes, but its namespace can be deleted.
+/// No write changes a visibility, but its namespace can be deleted, or be lost and created again.
 pub(super) struct CachedVisibility {
     visibility: Visibility,
     expires_at: Timestamp,
@@ -198,14 +198,18 @@ impl Client {
         *cached.is_deleted.get_or_init(|| Box::pin(self.check_deletion(name, cached))).await
     }
 
-    /// Returns whether a known namespace is provably deleted, and updates the cache if it still has `cached`.
+    /// Returns whether a known namespace is provably deleted or replaced, and updates the cache if it still has `cached`.
     async fn check_deletion(&self, name: &str, cached: &Arc<CachedVisibility>) -> bool {
         let environment = self.records.environment();
         let timer = environment.sleep_until(environment.get_time() + EXISTENCE_CHECK_TIMEOUT_US);
-        let is_deleted = matches!(
-            future::select(Box::pin(self.get_namespace(self.lab(), name)), timer).await,
-            Either::Left((Err(ObjectError::NamespaceNotFound(_)), _))
-        );
+        // The watermarks of this session can be lost heads.
+        let client = self.new_session();
+        let is_deleted = match future::select(Box::pin(client.read_visibility(self.lab(), name)), timer).await
+        {
+            Either::Left((Ok(visibility), _)) => visibility != cached.visibility,
+            Either::Left((Err(error), _)) => matches!(error, ObjectError::NamespaceNotFound(_)),
+            Either::Right(_) => false,
+        };
         let mut visibilities = self.visibilities.write();
         if visibilities.get(name).is_some_and(|current| Arc::ptr_eq(current, cached)) {
             match is_deleted {

@@ -39,10 +39,14 @@ impl<E: Clone + From<ObjectError>> SnapshotCache<E> {
             return result.clone();
         }
         let read_start = Instant::now();
-        let result = match &entry.snapshot {
-            Some(snapshot) => snapshot.confirm_existence().await.map(|()| snapshot.clone()),
-            None => client.open_snapshot(owner, name).await,
-        };
+        let mut result = Err(ObjectError::SnapshotNotFound(name.into()));
+        if let Some(snapshot) = &entry.snapshot {
+            result = snapshot.confirm_existence().await.map(|()| snapshot.clone());
+        }
+        if matches!(result, Err(ObjectError::SnapshotNotFound(_))) {
+            entry.snapshot = None;
+            result = client.open_snapshot(owner, name).await;
+        }
         if let Ok(snapshot) = &result {
             entry.snapshot = Some(snapshot.clone());
         }

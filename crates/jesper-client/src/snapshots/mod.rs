@@ -128,12 +128,15 @@ impl Snapshot {
         Ok(object)
     }
 
-    /// Fails with [`ObjectError::SnapshotNotFound`] if the snapshot has been deleted since it was opened.
+    /// Fails with [`ObjectError::SnapshotNotFound`] if the snapshot has been deleted or lost since it was opened.
     pub async fn confirm_existence(&self) -> ObjectResult<()> {
         let OpenSnapshot { client, info, object, is_stale, .. } = &*self.0;
         let version = object.info.header.version;
         let page = Box::pin(client.read_version(info.owner, object.info.key(), version, true)).await?;
-        if page.get_latest().is_none_or(|latest| latest.header.is_removed(version)) {
+        // After a possible loss, another snapshot can have this name and version.
+        if page.get_latest().is_none_or(|latest| latest.header.is_removed(version))
+            || page.find_version(version).is_none_or(|record| record.header != object.info.header)
+        {
             return Err(ObjectError::SnapshotNotFound(info.name.clone()));
         }
         is_stale.store(page.is_stale, Ordering::Relaxed);

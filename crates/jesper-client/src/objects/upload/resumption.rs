@@ -94,6 +94,13 @@ impl Client {
     }
 }
 
+/// A forked child has a copy of the descriptor, so closing this one would not release the lock.
+impl Drop for ResumeFile {
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
 impl ResumeFile {
     fn lock(directory: &Path, name: &str) -> io::Result<Self> {
         jesper_types::create_directory(directory)?;
@@ -116,5 +123,20 @@ impl ResumeFile {
         if self.file.metadata().is_ok_and(|metadata| metadata.nlink() > 0) {
             let _ = fs::remove_file(&self.path);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_the_descriptor_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = ResumeFile::lock(directory.path(), "key").unwrap();
+        let _inherited = first.file.try_clone().unwrap();
+        assert!(ResumeFile::lock(directory.path(), "key").is_err());
+        drop(first);
+        ResumeFile::lock(directory.path(), "key").unwrap();
     }
 }

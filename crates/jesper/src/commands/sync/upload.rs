@@ -40,7 +40,11 @@ pub async fn upload_directory(
     let address = Address { key: prefix.clone(), ..address.clone() };
     let state = SyncState::load(context, options, "upload", directory, &address)?;
     let has_large_file = scan.files.iter().any(|file| !is_small_file(file.status.size));
-    let chunk_loss_ids = if has_large_file { client.list_chunk_losses().await? } else { Vec::new() };
+    let chunk_loss_ids = if has_large_file {
+        client.list_value_losses(&KeyRange::prefix(prefix.as_bytes())).await?
+    } else {
+        Vec::new()
+    };
     let comparator = Arc::new(Comparator { client: client.clone(), state, chunk_loss_ids });
     let state = &comparator.state;
     let mount_points = list_mount_points(&scan)?;
