@@ -13,9 +13,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future};
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::wire::Condition;
 use jesper_types::{
-    HistoryRange, Key, KeyRange, MAX_REMOVED_RANGES, Operation, RecordHeader, SNAPSHOTS_NAMESPACE,
+    HistoryRange, Key, KeyRange, MAX_REMOVED_RANGES, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, ShardId,
     VersionRange,
 };
 use parking_lot::Mutex;
@@ -25,6 +24,7 @@ use super::RetentionReport;
 use super::link_window::LinkWindow;
 use super::trimming::{MIN_TRIMMED_VERSIONS, can_trim};
 use crate::objects::history_window::{MIN_WINDOW_VERSIONS, grow_window};
+use crate::objects::planned_removal::PlannedRemoval;
 use crate::{AgeVerifier, Client, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot};
 
 const BATCH_KEY_COUNT: usize = 1024;
@@ -42,6 +42,8 @@ const USAGE_PROPAGATION_US: u64 = 5_000_000;
 struct Candidates {
     latest: RecordHeader,
     versions: Vec<RecordHeader>,
+    /// The shard that has served the first of `versions`.
+    source_shard: ShardId,
 }
 
 /// The removals of one pass. Each reads the period again, because the owner can extend it at any time.
@@ -188,7 +190,8 @@ impl Client {
         latest: RecordHeader,
         ages: &AgeVerifier<'_>,
     ) -> ObjectResult<Candidates> {
-        let (end_version, mut candidates) = (latest.version, Candidates { latest, versions: Vec::new() });
+        let (end_version, mut candidates) =
+            (latest.version, Candidates { latest, versions: Vec::new(), source_shard: ShardId::default() });
         let (mut min_version, mut version_count) =
             (candidates.latest.find_retained_version(1), MIN_WINDOW_VERSIONS);
         while min_version < end_version {
@@ -196,6 +199,9 @@ impl Client {
             let history = self.read_history_window(&candidates.latest, range).await?;
             let Some(latest) = history.get_latest().filter(|_| !history.is_stale) else { break };
             candidates.latest = latest.header.clone();
+            if candidates.versions.is_empty() {
+                candidates.source_shard = history.shard.id;
+            }
             let headers = history.list_consecutive_links().iter().rev().map(|link| &link.header);
             let versions = Vec::from_iter(headers.filter(|header| !header.is_amendment));
             // Tombstones are included so that the removed ranges stay contiguous.
@@ -256,7 +262,10 @@ impl Remover<'_> {
             }
             let later_count = latest.version.saturating_sub(headers[headers.len() - 1].version);
             let _permit = self.link_window.acquire_permit(headers.len(), later_count).await;
-            let Some(amendment) = self.write_expiry(&latest.key, &headers).await? else { break };
+            let Some(amendment) = self.write_expiry(&latest.key, &candidates.source_shard, &headers).await?
+            else {
+                break;
+            };
             latest = amendment;
             expired_headers.extend(headers);
         }
@@ -265,12 +274,18 @@ impl Remover<'_> {
         Ok((latest, value_count, sum_value_sizes(&expired_headers) + chunk_bytes))
     }
 
-    /// Returns the amendment, unless the writer has refused to expire the sorted `headers`.
-    async fn write_expiry(&self, key: &Key, headers: &[RecordHeader]) -> ObjectResult<Option<RecordHeader>> {
+    /// Returns the amendment, unless the writer has refused to expire the sorted `headers`, or a possible loss has
+    /// followed their read from `source_shard`.
+    async fn write_expiry(
+        &self,
+        key: &Key,
+        source_shard: &ShardId,
+        headers: &[RecordHeader],
+    ) -> ObjectResult<Option<RecordHeader>> {
         let versions = split_into_runs(headers).map(get_version_range).collect();
         let operation = Operation::Expire { versions, byte_count: sum_value_sizes(headers) };
-        match self.client.write_record(key, operation, Condition::Always).await {
-            Ok(saved) => Ok(Some(saved.into_inner().header)),
+        match PlannedRemoval::new(self.client, key, source_shard).amend_key(operation).await {
+            Ok(saved) => Ok(saved.map(|saved| saved.into_inner().header)),
             // The writer refuses versions that a concurrent pass or purge has already removed.
             Err(Error::InvalidArgument(_)) => Ok(None),
             Err(error @ Error::QuotaExceeded(_)) => {
@@ -360,7 +375,7 @@ async fn remove_pinned_versions(
     candidates: &mut Vec<Candidates>,
 ) -> ObjectResult<Option<ObjectError>> {
     let mut loss = None;
-    for Candidates { latest, versions } in candidates.iter_mut() {
+    for Candidates { latest, versions, .. } in candidates.iter_mut() {
         match snapshot.list(KeyRange::point(latest.key.as_bytes())).try_next().await {
             Ok(Some(pinned)) => versions.retain(|header| header.version != pinned.header.version),
             Ok(None) => {}
@@ -407,10 +422,13 @@ mod tests {
         let removed = odd_versions.map(|version| VersionRange { first: version, last: version }).collect();
         let latest = RecordHeader { removed, retained_bytes: 5000, ..create_header(6000) };
         // Version 2 joins two ranges, which makes room for the longer of the two separate runs.
-        let mut candidates =
-            Candidates { latest, versions: [2, 2048, 3000, 4000, 4001].map(create_header).into() };
+        let mut candidates = Candidates {
+            latest,
+            versions: [2, 2048, 3000, 4000, 4001].map(create_header).into(),
+            source_shard: ShardId::default(),
+        };
         assert_eq!(candidates.limit_range_count(), 1);
-        let Candidates { latest, mut versions } = candidates;
+        let Candidates { latest, mut versions, .. } = candidates;
         versions.sort_by_key(|header| header.version);
         assert_eq!(Vec::from_iter(versions.iter().map(|header| header.version)), [2, 2048, 4000, 4001]);
         let versions = split_into_runs(&versions).map(get_version_range).collect();

@@ -7,15 +7,15 @@ use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, future};
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::wire::Condition;
 use jesper_types::{
-    HistoryRange, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, SNAPSHOTS_NAMESPACE, Timestamp,
-    TrimPoint,
+    HistoryRange, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, SNAPSHOTS_NAMESPACE, ShardId,
+    Timestamp, TrimPoint,
 };
 
 use super::link_window::LinkWindow;
 use crate::objects::Envelope;
 use crate::objects::history_window::{MIN_WINDOW_VERSIONS, grow_window};
+use crate::objects::planned_removal::PlannedRemoval;
 use crate::{Client, Environment, Error, ObjectResult};
 
 /// A trim adds a link, so it waits until it frees this many versions.
@@ -27,6 +27,8 @@ pub(crate) struct TrimPlan {
     key: Key,
     first_version: u64,
     latest_version: u64,
+    /// The shard that has served the first links.
+    source_shard: Option<ShardId>,
     /// The possible points, in ascending order.
     points: Vec<TrimPoint>,
     /// The versions below the last point that have a manifest.
@@ -79,7 +81,7 @@ impl Client {
             }
             let links =
                 Vec::from_iter(history.list_consecutive_links().iter().rev().map(|link| &link.header));
-            plan.add_links(&links, end_version, max_timestamp);
+            plan.add_links(history.shard.id, &links, end_version, max_timestamp);
             match plan.points.last() {
                 Some(point) if point.first_version >= range.max_version => min_version = point.first_version,
                 _ => break,
@@ -111,17 +113,17 @@ impl Client {
 
     async fn apply_trim(
         &self,
-        TrimPlan { key, first_version, latest_version, points, chunked_versions }: TrimPlan,
+        TrimPlan { key, first_version, latest_version, source_shard, points, chunked_versions }: TrimPlan,
         link_window: &LinkWindow,
     ) -> ObjectResult<u64> {
-        let Some(&point) = points.last() else { return Ok(0) };
+        let Some((&point, source_shard)) = points.last().zip(source_shard) else { return Ok(0) };
         // Only these headers lead to the chunks that an interrupted removal has left.
         if is_enforced(Rule::PurgeChunksBeforeTrim) {
             self.finish_expiry(&key, &chunked_versions).await?;
         }
         let _permit = link_window.acquire_permit(1, latest_version.saturating_sub(point.first_version)).await;
-        match self.write_record(&key, Operation::Trim(point), Condition::Always).await {
-            Ok(_) => Ok(point.first_version - first_version),
+        match PlannedRemoval::new(self, &key, &source_shard).amend_key(Operation::Trim(point)).await {
+            Ok(saved) => Ok(saved.map_or(0, |_| point.first_version - first_version)),
             // A concurrent trim came first, or this one's header takes more quota than it frees.
             Err(Error::InvalidArgument(_) | Error::QuotaExceeded(_)) => Ok(0),
             Err(error) => Err(error.into()),
@@ -143,6 +145,7 @@ impl TrimPlan {
             key: key.clone(),
             first_version: 1,
             latest_version: 0,
+            source_shard: None,
             points: Vec::new(),
             chunked_versions: Vec::new(),
         }
@@ -150,7 +153,14 @@ impl TrimPlan {
 
     /// Adds a point after each version in the consecutive `links`, oldest first, that is below `end_version` and
     /// not later than `max_timestamp`.
-    pub fn add_links(&mut self, links: &[&RecordHeader], end_version: u64, max_timestamp: Timestamp) {
+    pub fn add_links(
+        &mut self,
+        source_shard: ShardId,
+        links: &[&RecordHeader],
+        end_version: u64,
+        max_timestamp: Timestamp,
+    ) {
+        self.source_shard.get_or_insert(source_shard);
         let versions = Vec::from_iter(links.chunk_by(|older, newer| older.version == newer.version));
         // The newest version can have further amendments.
         for links in &versions[..versions.len().saturating_sub(1)] {

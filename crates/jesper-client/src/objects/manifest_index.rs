@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use jesper_types::{HistoryRange, Key, RecordHeader};
+use jesper_types::{HistoryRange, Key, RecordHeader, ShardId};
 use parking_lot::Mutex;
 
 use super::history_window::{MIN_WINDOW_VERSIONS, grow_window};
@@ -19,6 +19,8 @@ const MAX_CACHED_HEADERS: usize = 1 << 16;
 pub(crate) struct ManifestIndex {
     /// The newest link that has been read. After an update, it is the key's latest one.
     pub last_link: Option<RecordHeader>,
+    /// The shard that has served that link.
+    pub source_shard: ShardId,
     /// The untrimmed versions up to that link that have a manifest, oldest first.
     manifests: Vec<(RecordHeader, UploadId)>,
 }
@@ -36,17 +38,18 @@ impl Client {
     /// Returns the index of one of this lab's keys. A quorum confirms that it lacks no saved version.
     pub(super) async fn read_manifest_index(&self, key: &Key) -> ObjectResult<ManifestIndex> {
         let mut index = self.manifest_cache.get(key);
-        self.update_manifest_index(key, &mut index, |_| {}).await?;
+        self.update_manifest_index(key, &mut index, |_, _| {}).await?;
         self.manifest_cache.insert(key, &index);
         Ok(index)
     }
 
-    /// Passes each window of consecutive links to `visit_links`, oldest first. Successive windows share one version.
+    /// Passes each window of consecutive links to `visit_links`, oldest first, with the shard that served it.
+    /// Successive windows share one version.
     pub(super) async fn update_manifest_index(
         &self,
         key: &Key,
         index: &mut ManifestIndex,
-        mut visit_links: impl FnMut(&[&RecordHeader]),
+        mut visit_links: impl FnMut(ShardId, &[&RecordHeader]),
     ) -> ObjectResult<()> {
         let (mut first_version, mut version_count) = (1, MIN_WINDOW_VERSIONS);
         loop {
@@ -54,7 +57,7 @@ impl Client {
             let range = HistoryRange { min_version, max_version: min_version.saturating_add(version_count) };
             let window = Box::pin(self.read_saved_versions(key, range)).await?;
             let Some(latest) = window.get_latest().map(|latest| &latest.header) else {
-                *index = ManifestIndex::default();
+                *index = ManifestIndex::from_history(&window);
                 return Ok(());
             };
             first_version = latest.get_first_version();
@@ -64,7 +67,8 @@ impl Client {
                 *index = ManifestIndex::default();
                 continue;
             }
-            visit_links(&links);
+            index.source_shard = window.shard.id;
+            visit_links(window.shard.id, &links);
             if index.last_link.as_ref() == Some(latest) {
                 return Ok(());
             }
@@ -77,7 +81,11 @@ impl ManifestIndex {
     /// Indexes only the links that `history` holds.
     pub(super) fn from_history(history: &ProvedPage) -> Self {
         let links = history.records.iter().rev().map(|link| &link.header);
-        Self { last_link: links.clone().next_back().cloned(), manifests: list_manifests(links).collect() }
+        Self {
+            last_link: links.clone().next_back().cloned(),
+            source_shard: history.shard.id,
+            manifests: list_manifests(links).collect(),
+        }
     }
 
     /// Returns each version whose value is not removed, with its upload.

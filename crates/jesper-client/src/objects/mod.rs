@@ -19,6 +19,7 @@ mod manifest;
 mod manifest_index;
 mod namespace;
 mod part;
+pub(crate) mod planned_removal;
 mod read;
 mod references;
 mod remove;

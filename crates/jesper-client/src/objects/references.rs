@@ -10,6 +10,7 @@ use jesper_types::{HistoryRange, Key};
 
 use super::manifest::{ChunkKeys, ChunkName, ChunkReference, ManifestStep};
 use super::manifest_index::ManifestIndex;
+use super::planned_removal::PlannedRemoval;
 use super::upload::is_appended_part;
 use super::{Client, Object, ObjectResult, UploadId};
 use crate::{Consistency, ProvedPage, ReadOptions};
@@ -75,7 +76,18 @@ impl Client {
             (name, Some(part_id)) => name.is_none_or(|name| name.part_id != part_id),
             (name, None) => may_be_appended && name.is_some_and(|name| is_appended_part(name.part_id)),
         };
-        self.purge_records(self.list_chunks_except(&ChunkKeys::new(key, id), is_kept)).await
+        let (chunk_keys, removal) =
+            (ChunkKeys::new(key, id), PlannedRemoval::new(self, key, &index.source_shard));
+        let byte_count =
+            self.purge_records(self.list_chunks_except(&chunk_keys, is_kept), Some(&removal)).await?;
+        if !removal.is_outdated() {
+            return Ok(byte_count);
+        }
+        // The loss can have undone the removal of a version that refers to the remaining chunks. This session can
+        // have seen that removal's head, and would then refuse the shard's log.
+        let client = self.new_session();
+        let index = client.read_manifest_index(key).await?;
+        Ok(byte_count + Box::pin(client.purge_chunks_except(key, id, part_id, &index)).await?)
     }
 }
 

@@ -13,6 +13,7 @@ use jesper_types::{Key, Operation, RecordHeader};
 
 use super::manifest::{ChunkKeys, ChunkName, STRIPE_COUNT};
 use super::manifest_index::ManifestIndex;
+use super::planned_removal::PlannedRemoval;
 use super::write::require_writable;
 use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
 use crate::maintenance::trimming::TrimPlan;
@@ -55,22 +56,24 @@ impl Client {
         // One pass over the links finds both the chunks and the trim point.
         let (mut index, mut plan) = (ManifestIndex::default(), TrimPlan::for_purge(key));
         let max_timestamp = self.get_max_trim_timestamp();
-        self.update_manifest_index(key, &mut index, |links| plan.add_links(links, u64::MAX, max_timestamp))
-            .await?;
+        self.update_manifest_index(key, &mut index, |shard, links| {
+            plan.add_links(shard, links, u64::MAX, max_timestamp)
+        })
+        .await?;
         // This comes first, because the condition or the quota can refuse the write of a repeated purge.
         self.purge_removed_uploads(key, &index, |_| true).await?;
         let saved = self.write_record(key, Operation::Purge, condition).await?;
         if let Some(last) =
             index.last_link.as_ref().filter(|last| Some(last.compute_hash()) == saved.header.previous)
         {
-            plan.add_links(&[last, &saved.header], u64::MAX, max_timestamp);
+            plan.add_links(saved.shard.id, &[last, &saved.header], u64::MAX, max_timestamp);
         }
         let next_version = index.last_link.as_ref().map_or(1, |latest| latest.version + 1);
         let retained_versions = index.list_retained_uploads().into_iter().map(|(header, _)| header.version);
         let min_version = retained_versions.min().unwrap_or(next_version);
         if min_version < saved.header.version {
             let purge_uploads = async {
-                self.update_manifest_index(key, &mut index, |_| {}).await?;
+                self.update_manifest_index(key, &mut index, |_, _| {}).await?;
                 self.purge_removed_uploads(key, &index, |version| version >= min_version).await
             };
             Box::pin(purge_uploads)
@@ -112,16 +115,21 @@ impl Client {
             .await
     }
 
-    /// Purges the keys of `headers`, which are records of one upload. Returns the bytes removed.
+    /// Purges the keys of `headers`, which are records of one upload. Returns the bytes removed. Records to which a
+    /// version can refer need `removal`, and stay once that is outdated.
     pub(super) async fn purge_records(
         &self,
         headers: BoxStream<'_, ObjectResult<RecordHeader>>,
+        removal: Option<&PlannedRemoval<'_>>,
     ) -> ObjectResult<u64> {
         let _permit = self.upload_purge_permits.acquire().await.expect("the semaphore is never closed");
         let purge_chunk = |header: RecordHeader| async move {
             reach_pause_point("before-chunk-purge");
-            self.write_record(&header.key, Operation::Purge, Condition::Always).await?;
-            Ok(header.retained_bytes)
+            let saved = match removal {
+                Some(removal) => removal.purge_chunk(&header.key).await?,
+                None => Some(self.write_record(&header.key, Operation::Purge, Condition::Always).await?),
+            };
+            Ok(saved.map_or(0, |_| header.retained_bytes))
         };
         let byte_counts = headers.map_ok(purge_chunk).try_buffer_unordered(MAX_CHUNK_PURGES_IN_FLIGHT);
         byte_counts.try_fold(0, |total, byte_count| future::ok(total + byte_count)).await

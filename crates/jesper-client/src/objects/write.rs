@@ -97,9 +97,13 @@ impl Client {
         operation: Operation,
         condition: Condition,
     ) -> Result<Saved, Error> {
+        let options = WriteOptions { condition, ..WriteOptions::default() };
+        self.select_session(key).write(key.clone(), operation, options).await
+    }
+
+    pub(super) fn select_session(&self, key: &Key) -> &crate::RecordClient {
         let is_upload_record = matches!(key.namespace(), CHUNKS_NAMESPACE | UPLOADS_NAMESPACE);
-        let records = if is_upload_record { &self.upload_records } else { &self.records };
-        records.write(key.clone(), operation, WriteOptions { condition, ..WriteOptions::default() }).await
+        if is_upload_record { &self.upload_records } else { &self.records }
     }
 
     /// Fails if a read shows that `condition` on the liveness of `key` does not hold. After a lost attempt, the write

@@ -44,7 +44,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     append_during_undone_purge after set_many_labs,
 ];
 
-const OLD_VALUE: &[u8] = b"the old value, which has a chunk";
+pub(super) const OLD_VALUE: &[u8] = b"the old value, which has a chunk";
 const NEW_VALUE: &[u8] = b"the new value";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -311,7 +311,7 @@ fn reopen_marker(simulation: &mut Simulation, roles: Roles) -> CheckResult<(Key,
 }
 
 /// Returns a key whose shard shares at most three replicas with that of the markers and chunks.
-fn separate_key_from_markers(simulation: &mut Simulation) -> CheckResult<Key> {
+pub(super) fn separate_key_from_markers(simulation: &mut Simulation) -> CheckResult<Key> {
     simulation.start_retention(3600 * SECOND)?;
     let keys = Vec::from_iter((0..8).map(create_object_key));
     for start in [b"a".to_vec()].into_iter().chain(keys.iter().map(|key| key.as_bytes().to_vec())) {
@@ -339,7 +339,7 @@ fn separate_key_from_markers(simulation: &mut Simulation) -> CheckResult<Key> {
     Ok(key)
 }
 
-fn remove_timeout(client: Client) -> Client {
+pub(super) fn remove_timeout(client: Client) -> Client {
     let records = client.records().clone().with_timeout(Duration::from_secs(3600));
     client.with_records(records)
 }
@@ -352,7 +352,7 @@ fn start_losable_upload(simulation: &mut Simulation) -> CheckResult<(PausedUploa
 }
 
 /// Causes a possible loss in both shards. The operator accepts only that of the objects.
-fn destroy_holders(simulation: &mut Simulation, roles: Roles, holders: &[usize]) -> CheckResult {
+pub(super) fn destroy_holders(simulation: &mut Simulation, roles: Roles, holders: &[usize]) -> CheckResult {
     simulation.allow_lost_writes();
     simulation.retire_nodes(holders)?;
     // The writer holds the values of its recent commits.
@@ -378,7 +378,7 @@ impl Simulation {
         self.locate_replicas(b"_c")
     }
 
-    fn locate_replicas(&mut self, key: &[u8]) -> CheckResult<(ShardId, [usize; REPLICA_COUNT])> {
+    pub(super) fn locate_replicas(&mut self, key: &[u8]) -> CheckResult<(ShardId, [usize; REPLICA_COUNT])> {
         let shard = self.retry_task(|client| {
             let key = key.to_vec();
             async move { Ok(client.records().locate(client.lab(), &key).await?.shard) }
@@ -387,7 +387,7 @@ impl Simulation {
     }
 
     /// From now on, no message of shard `shard_id` reaches the nodes `indexes`.
-    fn hide_shard(&mut self, shard_id: ShardId, indexes: [usize; 2]) {
+    pub(super) fn hide_shard(&mut self, shard_id: ShardId, indexes: [usize; 2]) {
         let destinations = indexes.map(Endpoint::Node);
         self.network.diversion = Some(Box::new(move |packet| {
             destinations.contains(&packet.destination)
@@ -456,7 +456,7 @@ impl Simulation {
         self.require_value(&create_object_key(0), expected)
     }
 
-    fn require_value(&mut self, key: &Key, expected: &[u8]) -> CheckResult {
+    pub(super) fn require_value(&mut self, key: &Key, expected: &[u8]) -> CheckResult {
         let value = self.retry_task(|client| {
             let key = key.clone();
             async move { client.get(client.lab(), &key).await?.read_all().await }

@@ -284,7 +284,7 @@ impl Upload {
                 .list_chunks_except(&self.chunk_keys, |name| name.is_some_and(|name| names.contains(&name)));
             let surplus: Vec<_> = surplus.try_collect().await?;
             if surplus.iter().all(|header| self.chunk_keys.parse_chunk_key(&header.key).is_none()) {
-                return client.purge_records(stream::iter(surplus).map(Ok).boxed()).await;
+                return client.purge_records(stream::iter(surplus).map(Ok).boxed(), None).await;
             }
         }
         let index = client.read_manifest_index(self.key()).await?;
