@@ -1,4 +1,4 @@
-//! Removes damaged data, which no purge reaches, once other nodes hold every copy that it may contain.
+//! Removes damaged data, which no purge reaches, once the pool has enough other copies of all that it may contain.
 //!
 //! A store with a file that stays unreadable moves to the quarantine, and the node copies its shards again. A quarantine
 //! cannot show which shards it holds, so a directory node of the lab searches the pool's lineages for them.
@@ -57,19 +57,22 @@ impl DamagedStore {
             self.handle_message(context, gossip, context.me.node, answer);
         }
         self.awaits_reports &= !context.has_elapsed(self.round_started_at, REPORT_LIFETIME);
-        if !self.awaits_reports
-            || !shards.values().all(|local| local.has_other_copies(context, self.round_started_at))
-                && is_enforced(Rule::AwaitOtherCopies)
-        {
+        if !self.awaits_reports {
             return;
         }
-        self.awaits_reports = false;
-        if let Some(name) = self.find_overdue_file(context) {
+        let time = self.round_started_at;
+        if let Some(name) = self.find_overdue_file(context)
+            && (shards.values().all(|local| local.has_other_copies(context, time))
+                || !is_enforced(Rule::AwaitOtherCopies))
+        {
             context.ledger.report_damage(format!("no block of {name} has been readable for repair_grace_ms"));
-        } else if shards.values().all(|local| local.is_complete_if_replica(context))
+            self.awaits_reports = false;
+        } else if self.may_erase(context)
+            && shards.values().all(|local| local.is_quarantine_redundant(context, time))
             && let Some(&directory_node) =
                 context.membership.list_directory_nodes(&context.me.node.lab).choose(&mut context.rng)
         {
+            self.awaits_reports = self.find_overdue_file(context).is_some();
             self.request_scan(context, directory_node, 0);
         }
     }
@@ -94,7 +97,7 @@ impl DamagedStore {
                     Some(next_index) => self.request_scan(context, from, next_index),
                     None => {
                         tracing::info!(
-                            "the shards have five copies again; erasing the damaged data in the quarantine"
+                            "the shards have enough copies again; erasing the damaged data in the quarantine"
                         );
                         log_erasure_error(context.ledger.start_quarantine_erasure());
                     }
@@ -110,13 +113,15 @@ impl DamagedStore {
         let since = self.unreadable_file.take().map_or(context.now, |(_, since)| since);
         self.unreadable_file = context.ledger.find_unreadable_file().map(|name| (name, since));
         context.has_unreadable_file = self.unreadable_file.is_some();
-        // By then the members of each shard that names this node have contacted it, unless all of them are down.
-        let may_erase =
-            self.scan.is_none() && context.ledger.has_erasable_quarantine() && context.has_run_with_lease();
-        self.awaits_reports = may_erase || self.find_overdue_file(context).is_some();
+        self.awaits_reports = self.may_erase(context) || self.find_overdue_file(context).is_some();
         if self.awaits_reports {
             shards.values_mut().for_each(|local| local.request_copy_reports(context));
         }
+    }
+
+    fn may_erase(&self, context: &Context) -> bool {
+        // By then the members of each shard that names this node have contacted it, unless all of them are down.
+        self.scan.is_none() && context.ledger.has_erasable_quarantine() && context.has_run_with_lease()
     }
 
     /// Returns the file for which the store must be replaced, unless the lab has no space for the second copies.
@@ -144,7 +149,7 @@ fn log_erasure_error(result: std::io::Result<()>) {
 }
 
 /// Checks the directory's shards from `index` on for one of which the quarantine of `member` may hold a needed copy.
-fn scan_shards(context: &Context, gossip: &Gossip, member: Member, index: u64) -> RepairScanMessage {
+fn scan_shards(context: &mut Context, gossip: &Gossip, member: Member, index: u64) -> RepairScanMessage {
     let shards =
         Vec::from_iter(context.shard_registry.list_all_shards(index as usize).take(SHARDS_PER_SCAN_STEP));
     if !gossip.has_whole_directory()
@@ -159,8 +164,8 @@ fn scan_shards(context: &Context, gossip: &Gossip, member: Member, index: u64) -
 }
 
 /// No descriptor names a learner, so a shard that has lost most replicas counts even if it never named `member`.
-fn may_need_quarantine(context: &Context, shard: &Shard, member: Member) -> bool {
-    let has_named_node = || {
+fn may_need_quarantine(context: &mut Context, shard: &Shard, member: Member) -> bool {
+    let has_named_node = |context: &Context| {
         let parent =
             shard.descriptor.origin.and_then(|origin| context.shard_registry.get_shard(&origin.parent));
         parent
@@ -169,18 +174,38 @@ fn may_need_quarantine(context: &Context, shard: &Shard, member: Member) -> bool
             .chain([shard])
             .any(|shard| shard.descriptor.has_replica_node(&member.node))
     };
-    let is_removed = |replica: &Member| {
-        is_permanently_removed(context, replica) || replica.node == member.node && *replica != member
-    };
-    match context.shard_registry.get_succession(&shard.id) {
+    if let Some(succession) = context.shard_registry.get_succession(&shard.id) {
         // An incarnation is the time of the damage. An acceptance changes nothing: the operator may still want the writes.
-        Some(succession) => {
-            succession.may_lose_writes(shard.creation.as_deref())
-                && (succession.certificate.head().timestamp >= member.incarnation || has_named_node())
-        }
-        None => {
+        return succession.may_lose_writes(shard.creation.as_deref())
+            && (succession.certificate.head().timestamp >= member.incarnation || has_named_node(context));
+    }
+    let is_quarantined = |replica: &Member| replica.node == member.node && *replica != member;
+    let (lost, remaining): (Vec<_>, Vec<_>) = (shard.descriptor.replicas.into_iter())
+        .partition(|replica| is_permanently_removed(context, replica) || is_quarantined(replica));
+    if context.membership.get_lab(&shard.descriptor.owner).is_some_and(|lab| lab.is_removed()) {
+        // No seal replaces its replicas or continues from a learner's copy, so waiting for one would never end.
+        return has_named_node(context)
+            && !lost.is_empty()
+            && (remaining.len() <= REPLICA_COUNT / 2 || !probe_replicas(context, &remaining));
+    }
+    match &lost[..] {
+        // The owner can be offline for long, and only its seal replaces the earlier incarnation.
+        [only] if is_quarantined(only) => !probe_replicas(context, &remaining),
+        _ => {
             has_lost_replica_majority(context, &shard.descriptor)
-                || shard.descriptor.replicas.iter().any(is_removed) && has_named_node()
+                || !lost.is_empty() && has_named_node(context)
         }
     }
+}
+
+/// Returns whether all `replicas` are up. They have then contacted each node that their shard names, which checks their reports.
+fn probe_replicas(context: &mut Context, replicas: &[Member]) -> bool {
+    let others =
+        Vec::from_iter(replicas.iter().map(|replica| replica.node).filter(|node| *node != context.me.node));
+    others.iter().for_each(|node| context.probe_node(*node));
+    let max_silence = context.membership.get_lease_period_us() / 2;
+    others.iter().all(|node| {
+        let contact = context.peers.liveness.get_last_contact(node);
+        !context.is_down(node) && contact.is_some_and(|time| !context.has_elapsed(time, max_silence))
+    })
 }

@@ -122,7 +122,7 @@ impl Succession {
 impl ForcedStart {
     /// Returns whether the promises leave fewer than four possible holders for every head outside the log of
     /// `seal_head`. Permanently removed members and one liar count as holders of every head.
-    fn excludes_other_certificates(&self, seal_head: &Head) -> bool {
+    pub fn excludes_other_certificates(&self, seal_head: &Head) -> bool {
         let adopted = self.adopted.as_ref().map(|adopted| &adopted.head);
         let is_support = |cited: &&CitedPromise| {
             cited.promise.last_head.as_ref().is_none_or(|reported| {

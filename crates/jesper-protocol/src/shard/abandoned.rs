@@ -7,8 +7,15 @@ use super::{LocalShard, validation::REPLICA_MAJORITY};
 use crate::context::Context;
 
 impl LocalShard {
-    /// Call it before `seal`, which this log lacks, replaces the log or its tail.
-    pub(super) fn quarantine_abandoned_records(&self, context: &mut Context, seal: &Seal) {
+    /// Call it before `seal`, which this log lacks, replaces the commits from `first_sequence` on. `is_lossless` states
+    /// that its promises exclude a certificate outside the sealed log.
+    pub(super) fn quarantine_abandoned_records(
+        &self,
+        context: &mut Context,
+        seal: &Seal,
+        is_lossless: bool,
+        first_sequence: u64,
+    ) {
         let Some(forced) = &seal.forced else { return };
         // Otherwise the promises show that this tail holds no saved write.
         let may_have_saved_tail =
@@ -19,9 +26,21 @@ impl LocalShard {
         {
             return;
         }
+        // `may_abandon` holds for every counter of a forked term, also on the adopted branch.
+        let adopted = forced.adopted.as_ref().map(|adopted| &adopted.head);
+        let shared_length =
+            adopted.filter(|head| self.has_head(context, head)).map(|head| head.counter.sequence + 1);
+        let has_only_adopted_certificates =
+            is_lossless && settled.map(|settled| settled.head.counter) <= forced.get_adopted_counter();
+        if has_only_adopted_certificates {
+            return;
+        }
+        let first_sequence = first_sequence.max(shared_length.unwrap_or(0));
         let owner = context.membership.get_lab_name(&self.descriptor().owner);
         let cause = format!("a forced seal abandoned these writes of {owner}");
-        context.ledger.quarantine_records(&self.shard.id, &cause, |counter| seal.may_abandon(counter));
+        context.ledger.quarantine_records(&self.shard.id, &cause, |counter| {
+            counter.sequence >= first_sequence && seal.may_abandon(counter)
+        });
     }
 
     /// The same for the seal among `commits`, if there is one.
@@ -29,12 +48,15 @@ impl LocalShard {
         &self,
         context: &mut Context,
         commits: impl IntoIterator<Item = &'a Commit>,
+        first_sequence: u64,
     ) {
         for commit in commits {
             if let CommitBody::Seal(seal) = &commit.body
-                && seal.forced.is_some()
+                && let Some(forced) = &seal.forced
             {
-                return self.quarantine_abandoned_records(context, seal);
+                let is_lossless = forced.excludes_other_certificates(&commit.head)
+                    && !self.get_log(context).is_below_base(forced.get_adopted_counter());
+                return self.quarantine_abandoned_records(context, seal, is_lossless, first_sequence);
             }
         }
     }

@@ -15,7 +15,8 @@ impl LocalShard {
         self.cancel_fetch(context);
         if !self.has_head(context, head) {
             self.settle_tail(context);
-            self.quarantine_abandoned_records(context, &succession.seal);
+            let is_lossless = !succession.may_lose_writes(self.shard.creation.as_deref());
+            self.quarantine_abandoned_records(context, &succession.seal, is_lossless, 0);
             self.keep_tail_heads(context, 0);
             if (self.get_settled_length(context)..=self.get_state(context).next_sequence())
                 .contains(&head.counter.sequence)

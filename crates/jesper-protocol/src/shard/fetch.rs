@@ -255,7 +255,7 @@ impl LocalShard {
                     && let Some((seal, _)) =
                         commits.iter().find(|(commit, _)| self.is_abandoned_by(context, gossip, commit))
                 {
-                    self.quarantine_replaced_records(context, [&**seal]);
+                    self.quarantine_replaced_records(context, [&**seal], 0);
                     self.discard_copy(context);
                     return self.send_fetch(context, from);
                 }

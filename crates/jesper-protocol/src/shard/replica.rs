@@ -188,6 +188,7 @@ impl LocalShard {
             self.quarantine_replaced_records(
                 context,
                 std::iter::once(&**commit).chain(successors.iter().copied()),
+                counter.sequence,
             );
             self.truncate_tail(context, counter.sequence);
         }

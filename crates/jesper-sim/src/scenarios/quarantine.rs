@@ -22,11 +22,13 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![abandon_write_o
 purge_value_in_unreadable_files after set_short_grace_period,
 keep_store_while_replica_is_down after set_short_grace_period,
 keep_store_after_brief_read_errors after set_short_grace_period,
-keep_quarantine_without_fifth_copy after set_short_grace_period,
+keep_quarantine_without_third_copy after set_short_grace_period,
+erase_quarantine_without_fifth_copy after set_short_grace_period,
+erase_quarantine_while_owner_is_offline after set_short_grace_period,
 keep_quarantine_with_last_copies after set_short_grace_period,
 ];
 
-const PURGED_VALUE: &[u8] = &[0xa7; 20_000];
+pub(super) const PURGED_VALUE: &[u8] = &[0xa7; 20_000];
 
 /// No lab is spare, so a replica that is down is not replaced.
 fn set_short_grace_period(config: &mut Config) {
@@ -160,8 +162,40 @@ pub fn keep_store_after_brief_read_errors(
     wait_for_erasure(simulation, &replicas[..1])
 }
 
+/// Three other replicas are down after the repair. The quarantine is erased once one of them is back.
+pub fn keep_quarantine_without_third_copy(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    put_value(simulation, PURGED_VALUE.to_vec())?;
+    simulation.run_for(SECOND)?;
+    quarantine_store(simulation, replicas[0])?;
+    purge_value(simulation)?;
+    simulation.run_for(12 * SECOND)?;
+    replicas[1..4].iter().for_each(|&index| simulation.crash_node(index, true));
+    require_kept_quarantine(simulation, replicas[0])?;
+    simulation.start_node(replicas[1])?;
+    wait_for_erasure(simulation, &replicas[..1])?;
+    simulation.finish_run()
+}
+
+/// No seal replaces the damaged replica, so its quarantine stays until all four other replicas report their copies.
+pub fn erase_quarantine_while_owner_is_offline(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    put_value(simulation, PURGED_VALUE.to_vec())?;
+    simulation.run_for(SECOND)?;
+    writers.iter().chain(&replicas[1..2]).for_each(|&index| simulation.crash_node(index, true));
+    quarantine_store(simulation, replicas[0])?;
+    require_kept_quarantine(simulation, replicas[0])?;
+    simulation.start_node(replicas[1])?;
+    wait_for_quarantine_erasure(simulation, replicas[0])?;
+    simulation.finish_run()
+}
+
 /// Another replica stays down after the damage, so the shard has four copies.
-pub fn keep_quarantine_without_fifth_copy(
+pub fn erase_quarantine_without_fifth_copy(
     simulation: &mut Simulation,
     Roles { replicas, .. }: Roles,
 ) -> CheckResult {
@@ -170,8 +204,6 @@ pub fn keep_quarantine_without_fifth_copy(
     quarantine_store(simulation, replicas[0])?;
     simulation.crash_node(replicas[1], true);
     purge_value(simulation)?;
-    require_kept_quarantine(simulation, replicas[0])?;
-    simulation.start_node(replicas[1])?;
     wait_for_erasure(simulation, &replicas[..1])?;
     simulation.finish_run()
 }
@@ -220,14 +252,14 @@ fn purge_unreadable_value(
     purge_value(simulation).map(|()| contents)
 }
 
-fn purge_value(simulation: &mut Simulation) -> CheckResult {
+pub(super) fn purge_value(simulation: &mut Simulation) -> CheckResult {
     let create_purge = |simulation: &mut Simulation, key| {
         Action::Write(Write { operation: Operation::Purge, ..simulation.create_put(key) })
     };
     simulation.require_call(create_purge).map(drop)
 }
 
-fn quarantine_store(simulation: &mut Simulation, index: usize) -> CheckResult {
+pub(super) fn quarantine_store(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.crash_node(index, true);
     simulation.nodes[index].has_lost_data = true;
     simulation.nodes[index].disk.create_file("damaged").expect("the disk has no faults");
@@ -241,7 +273,7 @@ fn require_kept_store(simulation: &mut Simulation, index: usize) -> CheckResult 
     Ok(())
 }
 
-fn require_kept_quarantine(simulation: &mut Simulation, index: usize) -> CheckResult {
+pub(super) fn require_kept_quarantine(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.run_for(120 * SECOND)?;
     let is_kept = count_quarantined_bytes(simulation, index) > PURGED_VALUE.len() as u64;
     ensure!(is_kept, Durability, "Node({index}) has erased a copy that may be needed");
@@ -253,7 +285,14 @@ fn count_quarantined_bytes(simulation: &Simulation, index: usize) -> u64 {
     files.iter().map(|file| file.length).sum()
 }
 
-fn wait_for_erasure(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+pub(super) fn wait_for_quarantine_erasure(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.wait_until(SECOND, 180 * SECOND, |simulation| {
+        Ok((count_quarantined_bytes(simulation, index) > 0)
+            .then(|| format!("Node({index}) keeps its quarantine")))
+    })
+}
+
+pub(super) fn wait_for_erasure(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
     simulation.wait_until(SECOND, 180 * SECOND, |simulation| {
         let keeps_data = |index: &&usize| {
             simulation.nodes[**index].disk.contains_bytes(PURGED_VALUE)

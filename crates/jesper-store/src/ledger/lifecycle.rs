@@ -27,7 +27,7 @@ impl Ledger {
         }
     }
 
-    /// Removes a shard, if it is held. Background work frees its records.
+    /// Removes a shard, if it is held. Background work frees its records and erases its values.
     pub fn drop_shard(&mut self, shard_id: &ShardId) {
         self.derive_successors(shard_id, &[]);
     }
@@ -74,12 +74,6 @@ impl Ledger {
     }
 
     pub(super) fn apply_replacement(&mut self, parent_id: &ShardId, mut successors: Vec<Descriptor>) {
-        if successors.is_empty() && self.state.shards[parent_id].keeps_values {
-            // The settled values of such a shard are only freed too, so erasing these would gain nothing.
-            for commit in &mut self.state.get_shard_mut(parent_id).tail {
-                self.log.free_extent(std::mem::take(&mut commit.values));
-            }
-        }
         self.apply_truncation(parent_id, 0);
         let mut parent = self.state.shards.remove(parent_id).expect("the shard is held");
         self.exports.retain(|_, (shard_id, _)| shard_id != parent_id);

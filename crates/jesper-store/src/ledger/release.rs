@@ -4,7 +4,8 @@
 //! is harmless. Work runs in queue order, so nothing walks a chain that has already been freed. Only work that
 //! frees no record passes a release whose next link is unreadable.
 //!
-//! A trim's work frees the links below its point, so all later work stops there.
+//! A trim's work frees the links below its point, so all later work stops there. No purge finds the value of a freed link,
+//! so that value is always erased.
 
 use std::ops::Range;
 
@@ -170,7 +171,9 @@ impl Ledger {
             };
             match release.work {
                 ReleaseWork::Values { is_purge: true, .. } => self.background.needs_checkpoint = true,
-                ReleaseWork::Values { .. } | ReleaseWork::Removal(_) => self.record_expired_garbage(),
+                ReleaseWork::Values { .. } | ReleaseWork::Removal(_) | ReleaseWork::Links { .. } => {
+                    self.record_expired_garbage()
+                }
                 _ => {}
             }
             let chains = self.split_off_chains(&mut release.work);
@@ -277,7 +280,7 @@ impl Ledger {
                         index.find_next_location(&link, |indexed| indexed.version >= versions.end)
                     })
                 } else {
-                    self.free_link(*next, &link);
+                    self.free_link(*next, &link, versions.end == u64::MAX);
                     link.previous.filter(|_| link.header.is_amendment || link.header.version > versions.start)
                 };
                 *next = following.unwrap_or(*next);
@@ -293,7 +296,7 @@ impl Ledger {
                         versions: first_version..u64::MAX,
                     }));
                 }
-                self.free_link(location, &link);
+                self.free_link(location, &link, true);
                 locations.extend(link.previous);
                 Ok(Progress::from_is_finished(locations.is_empty()))
             }
@@ -327,8 +330,14 @@ impl Ledger {
         Ok(link)
     }
 
-    fn free_link(&mut self, location: RecordLocation, link: &StoredRecord) {
-        self.log.free_extent(link.get_value_extent().unwrap_or_default());
+    /// A later purge causes a checkpoint only if this node still has the key, so `is_chain_dropped` causes one now.
+    fn free_link(&mut self, location: RecordLocation, link: &StoredRecord, is_chain_dropped: bool) {
+        let value = link.get_value_extent().unwrap_or_default();
+        if is_chain_dropped {
+            self.log.erase_extent(value)
+        } else {
+            self.log.erase_extent_lazily(value)
+        }
         self.log.free_extent(link.extent.clone());
         self.state.deferred_links.remove(&location);
         self.scrubber.forget_link(location);

@@ -55,6 +55,14 @@ impl SegmentLog {
         }
     }
 
+    /// As [`Self::erase_extent`], but it causes no checkpoint. The next one, such as that of a purge, starts the compaction.
+    pub fn erase_extent_lazily(&mut self, extent: Extent) {
+        if !extent.is_empty() {
+            self.get_pending_part(extent.start).purged_locations.push(extent.start);
+            self.free_extent(extent);
+        }
+    }
+
     /// Returns whether a segment holds the durable `position`, as a live entry or as garbage.
     pub fn is_stored(&self, position: u64) -> bool {
         let segment = self.segments.get(self.find_segment_index(position));

@@ -117,11 +117,10 @@ fn a_writers_values_between_replicated_ones_become_holes_without_a_compaction() 
 }
 
 #[test]
-fn a_dropped_shard_triggers_a_checkpoint_only_if_it_frees_enough() {
-    for (value_bytes, expected_count) in [(10, 0), (5000, 1)] {
+fn a_dropped_shard_triggers_a_checkpoint_only_if_it_has_values() {
+    for (value_bytes, expected_count) in [(0, 0), (10, 1), (5000, 1)] {
         let (mut node, shard_id) = TestNode::with_shard(true);
         node.commit(&shard_id, vec![create_put("a", generate_value(1, value_bytes))]);
-        node.append(&shard_id, vec![create_put("b", "in the tail")]).unwrap();
         node.run_for_seconds(2);
         let initial_count = node.ledger.get_statistics().checkpoint_count;
         node.ledger.drop_shard(&shard_id);
@@ -281,4 +280,77 @@ fn a_scrub_of_freed_values_continues_in_successors_and_keeps_records_and_retaine
         node.run_for_seconds(8);
         assert_eq!(node.ledger.get_statistics().checkpoint_count, checkpoint_count);
     }
+}
+
+/// Saves `value` under "secret" in a segment that the values of shard `filler_id` keep from being compacted.
+fn put_between_large_values(node: &mut TestNode, shard_id: &ShardId, filler_id: &ShardId, value: &[u8]) {
+    node.commit(shard_id, vec![create_put("secret", value.to_vec())]);
+    for index in 0..30 {
+        node.commit(filler_id, vec![create_put(&format!("large-{index}"), generate_value(50 + index, 6000))]);
+        node.flush();
+    }
+}
+
+#[test]
+fn a_dropped_shard_leaves_no_expired_settled_or_unsettled_value_also_after_a_restart() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    let filler_id = node.create_shard(1, true);
+    let secrets = [1, 2, 3, 4].map(|seed| generate_value(seed, 16));
+    secrets[..3].iter().for_each(|secret| put_between_large_values(&mut node, &shard_id, &filler_id, secret));
+    node.commit(&shard_id, vec![create_expiry("secret", 1, 1, 16)]);
+    node.append(&shard_id, vec![create_put("secret", secrets[3].clone())]).unwrap();
+    node.commit(&filler_id, vec![create_put("last", generate_value(5, 6000))]);
+    node.run_for_seconds(5);
+    assert_eq!(secrets.each_ref().map(|secret| node.disk.contains_bytes(secret)), [true; 4]);
+    node.ledger.drop_shard(&shard_id);
+    node.write_batch().unwrap();
+    node.restart_after_power_loss();
+    node.run_for_seconds(5);
+    assert_eq!(secrets.each_ref().map(|secret| node.disk.contains_bytes(secret)), [false; 4]);
+    assert_eq!(node.read_latest_value(&filler_id, "large-0").unwrap(), generate_value(50, 6000));
+}
+
+#[test]
+fn a_trimmed_value_is_erased_on_a_replica_and_on_a_writer_also_through_a_transfer() {
+    for keeps_values in [true, false] {
+        let secret = generate_value(1, 16);
+        let [(mut source, shard_id), (mut learner, _)] = [keeps_values, true].map(|keeps_values| {
+            let (mut node, shard_id) = TestNode::with_shard(keeps_values);
+            let filler_id = node.create_shard(1, true);
+            put_between_large_values(&mut node, &shard_id, &filler_id, &secret);
+            node.commit(&shard_id, vec![create_put("secret", "second")]);
+            node.commit(&shard_id, vec![create_expiry("secret", 1, 1, 16)]);
+            node.run_for_seconds(5);
+            assert!(node.disk.contains_bytes(&secret));
+            (node, shard_id)
+        });
+        let trim = source.create_trim(&shard_id, "secret", 2).unwrap();
+        source.commit(&shard_id, vec![trim]);
+        if keeps_values {
+            transfer_state(&mut source, &mut learner, &shard_id);
+        }
+        for mut node in [source].into_iter().chain(keeps_values.then_some(learner)) {
+            node.run_for_seconds(5);
+            assert!(!node.disk.contains_bytes(&secret));
+            assert_eq!(node.read_latest_value(&shard_id, "secret"), keeps_values.then(|| "second".into()));
+        }
+    }
+}
+
+#[test]
+fn a_purge_erases_a_trimmed_value_before_the_checkpoint_of_the_trim_is_due() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    let secret = generate_value(1, 16);
+    node.commit(&shard_id, (0..16_000).map(|index| create_put(&index.to_string(), "v")).collect());
+    put_between_large_values(&mut node, &shard_id, &shard_id, &secret);
+    node.commit(&shard_id, vec![create_put("secret", "")]);
+    node.run_for_seconds(30);
+    node.commit(&shard_id, vec![create_expiry("secret", 1, 1, 16)]);
+    let trim = node.create_trim(&shard_id, "secret", 2).unwrap();
+    node.commit(&shard_id, vec![trim]);
+    node.run_for_seconds(4);
+    assert!(node.disk.contains_bytes(&secret));
+    node.commit(&shard_id, vec![create_mutation("secret", Operation::Purge)]);
+    node.run_for_seconds(4);
+    assert!(!node.disk.contains_bytes(&secret));
 }
