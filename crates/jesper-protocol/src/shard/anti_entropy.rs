@@ -22,6 +22,8 @@ const ROTATION_INTERVAL: u64 = 1500 * MILLISECOND;
 const HEALTHY_PERIOD_COUNT: u64 = 3;
 /// A learner keeps its copy for this long after the last request to follow the shard.
 pub(super) const LEARNER_LEASE: u64 = 10 * SECOND;
+/// A copy that stays only because a replica is down catches up at this interval, so that purges reach it.
+const SPARE_COPY_INTERVAL: u64 = 3 * LEARNER_LEASE;
 
 pub(super) struct AntiEntropy {
     pub sent_at: Timestamp,
@@ -31,7 +33,7 @@ pub(super) struct AntiEntropy {
     certified_counter: Option<Counter>,
     period_count: u64,
     learn_requested_at: Timestamp,
-    /// False on a replica that a move has replaced. It keeps its copy for a while, but fetches nothing.
+    /// False on a replica that a move has replaced. It keeps its copy for a while, and fetches only as a spare copy.
     has_learn_request: bool,
 }
 
@@ -193,6 +195,11 @@ impl LocalShard {
             return;
         }
         self.monitor_replicas(context);
+        if self.is_spare_copy(context)
+            && context.has_elapsed(self.anti_entropy.learn_requested_at, SPARE_COPY_INTERVAL)
+        {
+            return self.handle_learn(context);
+        }
         if !self.is_owner(context) && self.is_following(context) {
             self.probe_donors(context);
         }
@@ -260,6 +267,15 @@ impl LocalShard {
     /// Returns whether this node of the owner must find out if another one has resumed after a fork.
     fn awaits_resumption(&self, context: &Context) -> bool {
         self.is_owner(context) && self.find_stopping_fork(context).is_some()
+    }
+
+    /// Returns whether this node has no role, and keeps its copy for the one or two replicas that are unavailable.
+    /// With more of those, no write can be saved.
+    fn is_spare_copy(&self, context: &Context) -> bool {
+        let is_unavailable =
+            |replica: &&Member| context.is_down(&replica.node) || is_permanently_removed(context, replica);
+        !self.is_member_node(&context.me.node)
+            && matches!(self.descriptor().replicas.iter().filter(is_unavailable).count(), 1 | 2)
     }
 
     fn has_reported_base(&self, replica: &Member) -> bool {

@@ -24,6 +24,7 @@ keep_store_while_replica_is_down after set_short_grace_period,
 keep_store_after_brief_read_errors after set_short_grace_period,
 keep_quarantine_without_third_copy after set_short_grace_period,
 erase_quarantine_without_fifth_copy after set_short_grace_period,
+keep_quarantine_while_owner_and_replica_are_offline after set_short_grace_period,
 erase_quarantine_while_owner_is_offline after set_short_grace_period,
 keep_quarantine_with_last_copies after set_short_grace_period,
 ];
@@ -179,8 +180,8 @@ pub fn keep_quarantine_without_third_copy(
     simulation.finish_run()
 }
 
-/// No seal replaces the damaged replica, so its quarantine stays until all four other replicas report their copies.
-pub fn erase_quarantine_while_owner_is_offline(
+/// No seal replaces the damaged replica, and only three others can show that they have each saved write.
+pub fn keep_quarantine_while_owner_and_replica_are_offline(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
@@ -189,7 +190,19 @@ pub fn erase_quarantine_while_owner_is_offline(
     writers.iter().chain(&replicas[1..2]).for_each(|&index| simulation.crash_node(index, true));
     quarantine_store(simulation, replicas[0])?;
     require_kept_quarantine(simulation, replicas[0])?;
-    simulation.start_node(replicas[1])?;
+    simulation.finish_run()?;
+    wait_for_quarantine_erasure(simulation, replicas[0])
+}
+
+/// No seal replaces the damaged replica, but all four others report their copies.
+pub fn erase_quarantine_while_owner_is_offline(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    put_value(simulation, PURGED_VALUE.to_vec())?;
+    simulation.run_for(SECOND)?;
+    writers.into_iter().for_each(|index| simulation.crash_node(index, true));
+    quarantine_store(simulation, replicas[0])?;
     wait_for_quarantine_erasure(simulation, replicas[0])?;
     simulation.finish_run()
 }
@@ -259,7 +272,7 @@ pub(super) fn purge_value(simulation: &mut Simulation) -> CheckResult {
     simulation.require_call(create_purge).map(drop)
 }
 
-pub(super) fn quarantine_store(simulation: &mut Simulation, index: usize) -> CheckResult {
+fn quarantine_store(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.crash_node(index, true);
     simulation.nodes[index].has_lost_data = true;
     simulation.nodes[index].disk.create_file("damaged").expect("the disk has no faults");
@@ -273,7 +286,7 @@ fn require_kept_store(simulation: &mut Simulation, index: usize) -> CheckResult 
     Ok(())
 }
 
-pub(super) fn require_kept_quarantine(simulation: &mut Simulation, index: usize) -> CheckResult {
+fn require_kept_quarantine(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.run_for(120 * SECOND)?;
     let is_kept = count_quarantined_bytes(simulation, index) > PURGED_VALUE.len() as u64;
     ensure!(is_kept, Durability, "Node({index}) has erased a copy that may be needed");
@@ -285,7 +298,7 @@ fn count_quarantined_bytes(simulation: &Simulation, index: usize) -> u64 {
     files.iter().map(|file| file.length).sum()
 }
 
-pub(super) fn wait_for_quarantine_erasure(simulation: &mut Simulation, index: usize) -> CheckResult {
+fn wait_for_quarantine_erasure(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.wait_until(SECOND, 180 * SECOND, |simulation| {
         Ok((count_quarantined_bytes(simulation, index) > 0)
             .then(|| format!("Node({index}) keeps its quarantine")))
