@@ -6,16 +6,21 @@ The control leaves the lab in the pool.
 import json
 import signal
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, require_within, wait_until
 
 REMOVED_LAB = "lab-07"
 
 
-@pytest.mark.parametrize(("lost_count", "is_former_replica"), [(3, False), (1, True)])
-def test_removed_lab_blocks_quarantine_erasure(is_control, lost_count, is_former_replica):
+def test_removed_lab_blocks_quarantine_erasure(is_control):
+    check_erasure(is_control, lost_count=3, is_former_replica=False)
+
+
+def test_removed_lab_blocks_erasure_on_its_replica(is_control):
+    check_erasure(is_control, lost_count=1, is_former_replica=True)
+
+
+def check_erasure(is_control, lost_count, is_former_replica):
     with Pool("--labs=8", "--nodes-per-lab=1", "--limit=repair_grace_ms=15s", timeout="60s") as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "raw", "--shared", lab=REMOVED_LAB)

@@ -159,7 +159,7 @@ impl ProblemKind {
                 "The node's lab frees disk space, raises disk_limit_bytes in node.toml, or adds a node with `jesper node add`."
             }
             Self::QuarantinedData => {
-                "The node's lab checks its disk. The node erases damaged data once its shards have five copies. After a possible loss it may hold the last copy of a write, so the lab deletes that subdirectory of the data directory once nobody needs it."
+                "The node's lab checks its disk. The node erases damaged data once its shards have enough other copies. After a possible loss it may hold the last copy of a write, so the lab deletes that subdirectory of the data directory once nobody needs it."
             }
             Self::SlowNode => {
                 "The node's lab checks that machine's CPU, disk (jesper_disk_write_seconds) and network, or runs `jesper node drain NAME`. If one node waits for all its replicas, check that node's network first."
