@@ -61,8 +61,10 @@ pub fn deliver_expiry_after_key_loss(simulation: &mut Simulation, roles: Roles) 
     ensure!(version == 1, Convergence, "the first version after the loss is {version}");
     simulation.retry_task(async |client| client.create_snapshot("paper", Some(NAMESPACE)).await)?;
     simulation.put_object(&key, b"n2")?;
-    // The pass fails if it reads the shard again, because it has seen a lost head.
-    let _ = simulation.resume_task(pass)?;
+    // The pass has seen a lost head, so it can wait until its timeout.
+    pass.is_suspended.store(false, Relaxed);
+    simulation.run_for(30 * SECOND)?;
+    pass.handle.abort();
     let read = simulation.spawn_task(async move |client| {
         client.open_snapshot(client.lab(), "paper").await?.get(&key).await?.read_all().await
     })?;

@@ -10,6 +10,7 @@ use super::{
 use crate::{
     checkers::{CheckResult, ensure},
     client::Action,
+    config::Config,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -18,9 +19,13 @@ use crate::{
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     purge_after_drain,
     purge_while_former_replica_keeps_copy,
-    purge_after_resumption_with_learner,
-    purge_after_resumption_with_replaced_tail,
+    purge_after_resumption_with_learner after set_short_lease_period,
+    purge_after_resumption_with_replaced_tail after set_short_lease_period,
 ];
+
+fn set_short_lease_period(config: &mut Config) {
+    config.limits.repair_grace_ms = 15_000;
+}
 
 /// The drained node has dropped its copy, which is too small a part of its log for a compaction.
 pub fn purge_after_drain(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
@@ -53,7 +58,7 @@ pub fn purge_while_former_replica_keeps_copy(
     wait_for_erasure(simulation, &replicas[..1])
 }
 
-/// A learner has settled heads of the forked term, and learns of the resumption from the lineage.
+/// Two learners have settled heads of the forked term. Three retired members make the resumption a forced seal.
 pub fn purge_after_resumption_with_learner(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
@@ -61,13 +66,15 @@ pub fn purge_after_resumption_with_learner(
     put_value(simulation, PURGED_VALUE.to_vec())?;
     simulation.run_for(SECOND)?;
     fork_while_owner_is_down(simulation, writers, replicas[0])?;
-    writers.into_iter().try_for_each(|index| simulation.start_node(index))?;
-    simulation.replace_node(replicas[0], NodeState::Draining)?;
+    simulation.retire_nodes(&writers[..1])?;
+    writers[1..].iter().try_for_each(|&index| simulation.start_node(index))?;
+    replicas[..2].iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Draining))?;
     simulation.run_for(30 * SECOND)?;
+    simulation.retire_nodes(&replicas[..2])?;
     resume_and_purge(simulation)
 }
 
-/// One replica holds the other branch, which has no certificate.
+/// One of the three remaining replicas holds the other branch, which has no certificate.
 pub fn purge_after_resumption_with_replaced_tail(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
@@ -76,21 +83,27 @@ pub fn purge_after_resumption_with_replaced_tail(
     simulation.run_for(SECOND)?;
     simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
     simulation.require_call(|simulation, _| Action::Write(simulation.create_put(create_key(1))))?;
+    simulation.run_for(2 * SECOND)?;
     let target = select_target(simulation, replicas[4]);
     simulation.fork_next_commit(&target, &[]);
     simulation.restart_immediately(writers[0])?;
     simulation.heal_faults()?;
     simulation.check_fork_evidence(target.last_head.counter.term)?;
+    simulation.retire_nodes(&[writers[0], replicas[2], replicas[3]])?;
     resume_and_purge(simulation)
 }
 
 fn resume_and_purge(simulation: &mut Simulation) -> CheckResult {
+    simulation.run_for(simulation.membership.get_lease_period_us() * 5 / 4)?;
     simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
         simulation.resume_forked_shards(false);
         Ok(simulation.try_put()?.get_error().map(|error| format!("the shard is not resumed: {error}")))
     })?;
+    let directory = simulation.merge_directories()?;
+    let is_forced = simulation.list_successions(&directory).iter().any(|succession| succession.is_forced());
+    ensure!(is_forced, Convergence, "the resumption is no forced seal");
     purge_value(simulation)?;
-    let indexes = Vec::from_iter(0..simulation.nodes.len());
+    let indexes = Vec::from_iter(simulation.list_cores().map(|(index, _)| index));
     wait_for_erasure(simulation, &indexes)
 }
 
