@@ -1,71 +1,147 @@
-//! Decides whether this node may have missed a revocation, because it was down, paused or cut off.
+//! Decides whether this node may have missed a confirmed revocation, because it was down, paused or cut off.
 //!
-//! Replicas cannot check a value's data key, so the writer saves no new private value until it has fetched the
-//! membership from the replicas of three labs. Until then it also denies no write for a data key that it lacks.
+//! Replicas can check neither a value's data key nor when its author was revoked. The writer therefore signs a write
+//! only if three of the shard's replicas have answered requests for its lab's updates that it sent at most one period
+//! before the write arrived. A command that misses a node of the lab confirms a revocation one period after four
+//! replicas of each shard hold it. Those include two of the three, and so an honest one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_types::{LabId, NodeId, QUORUM_SIZE, Timestamp};
+use jesper_types::{
+    Descriptor, LabRevision, MEMBERSHIP_CHECK_LEVEL, MEMBERSHIP_CHECK_PERIOD_US, NodeId, QUORUM_SIZE,
+    REPLICA_COUNT, Timestamp,
+};
 
-use crate::{MILLISECOND, SECOND, timer::has_elapsed};
+use crate::{
+    MILLISECOND, SECOND,
+    context::Context,
+    message::{MembershipCheckMessage, PeerMessage},
+    timer::has_elapsed,
+};
 
-const MAX_SILENCE: u64 = 3 * SECOND;
-const REQUEST_INTERVAL: u64 = 500 * MILLISECOND;
+const RENEWAL_INTERVAL: u64 = MEMBERSHIP_CHECK_PERIOD_US / 2;
+const RETRY_INTERVAL: u64 = 500 * MILLISECOND;
+/// A replica's answer is renewed for this long after a write, so that the next write does not wait for it.
+const RENEWAL_DURATION: u64 = 60 * SECOND;
 
-#[derive(Default)]
+type ReplicaNodes = [NodeId; REPLICA_COUNT];
+
 pub(crate) struct MembershipCheck {
-    /// When the last message from another lab arrived.
-    received_at: Timestamp,
-    /// The nodes that the next call of `take_due_requests` considers.
-    candidates: BTreeSet<NodeId>,
-    request_times: BTreeMap<NodeId, Timestamp>,
-    responding_labs: BTreeSet<LabId>,
+    /// A request's id is its time plus this random number, so an answer to an earlier process has no valid time.
+    id_offset: u64,
+    exchanges: BTreeMap<NodeId, Exchange>,
+    /// Before level 6, gossip sends the requests to these nodes.
+    unsent_requests: BTreeSet<NodeId>,
+}
+
+struct Exchange {
+    created_at: Timestamp,
+    needed_at: Timestamp,
+    requested_at: Timestamp,
+    /// One period after the latest answered request was sent.
+    expires_at: Timestamp,
 }
 
 impl MembershipCheck {
-    pub fn is_current(&self, now: Timestamp) -> bool {
-        self.responding_labs.len() + 1 >= QUORUM_SIZE && !has_elapsed(now, self.received_at, MAX_SILENCE)
+    pub fn new(id_offset: u64) -> Self {
+        Self { id_offset, exchanges: BTreeMap::new(), unsent_requests: BTreeSet::new() }
     }
 
-    /// Returns whether gossip should request a message from another lab, so that the next write needs no new check.
-    pub fn needs_message(&self, now: Timestamp) -> bool {
-        self.is_current(now) && has_elapsed(now, self.received_at, MAX_SILENCE / 2)
+    pub fn take_unsent_requests(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.unsent_requests)
     }
 
-    pub fn record_message(&mut self, now: Timestamp) {
-        self.expire_responses(now);
-        self.received_at = now;
-    }
-
-    pub fn add_candidates(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        self.candidates.extend(nodes);
-    }
-
-    /// Returns the nodes to ask now.
-    pub fn take_due_requests(&mut self, now: Timestamp) -> BTreeSet<NodeId> {
-        let mut nodes = std::mem::take(&mut self.candidates);
-        if !nodes.is_empty() {
-            // Otherwise the first response would end the silence, and discard its own request.
-            self.record_message(now);
-        }
-        nodes.retain(|node| {
-            !self.responding_labs.contains(&node.lab)
-                && self.request_times.get(node).is_none_or(|time| has_elapsed(now, *time, REQUEST_INTERVAL))
-        });
-        self.request_times.extend(nodes.iter().map(|node| (*node, now)));
-        nodes
-    }
-
-    pub fn record_response(&mut self, from: NodeId) {
-        if self.request_times.remove(&from).is_some() {
-            self.responding_labs.insert(from.lab);
+    pub fn record_answer(&mut self, from: NodeId, id: u64, now: Timestamp) {
+        let sent_at = id.wrapping_sub(self.id_offset);
+        if let Some(exchange) = self.exchanges.get_mut(&from)
+            && (exchange.created_at..=now).contains(&sent_at)
+        {
+            exchange.expires_at = exchange.expires_at.max(sent_at + MEMBERSHIP_CHECK_PERIOD_US);
         }
     }
 
-    fn expire_responses(&mut self, now: Timestamp) {
-        if has_elapsed(now, self.received_at, MAX_SILENCE) {
-            self.request_times.clear();
-            self.responding_labs.clear();
+    /// Before level 6 an answer has no id, and counts for the latest request.
+    pub fn record_answer_without_id(&mut self, from: NodeId) {
+        if let Some(exchange) = self.exchanges.get_mut(&from) {
+            exchange.expires_at = exchange.requested_at + MEMBERSHIP_CHECK_PERIOD_US;
+        }
+    }
+
+    fn compute_expiry(&self, replicas: ReplicaNodes) -> Timestamp {
+        let mut times =
+            replicas.map(|node| self.exchanges.get(&node).map_or(0, |exchange| exchange.expires_at));
+        times.sort_unstable();
+        times[REPLICA_COUNT + 1 - QUORUM_SIZE]
+    }
+
+    /// Returns those of `replicas` that must get a request now.
+    fn poll_replicas(&mut self, replicas: ReplicaNodes, now: Timestamp) -> Vec<NodeId> {
+        let interval = if now < self.compute_expiry(replicas) { RENEWAL_INTERVAL } else { RETRY_INTERVAL };
+        let is_due = |node: &NodeId| {
+            let new_exchange = Exchange { created_at: now, needed_at: now, requested_at: 0, expires_at: 0 };
+            let exchange = self.exchanges.entry(*node).or_insert(new_exchange);
+            exchange.needed_at = now;
+            crate::timer::poll_interval(now, &mut exchange.requested_at, interval)
+        };
+        replicas.into_iter().filter(is_due).collect()
+    }
+
+    /// Returns the replicas of recent writes that must get a request now.
+    fn poll_renewals(&mut self, now: Timestamp) -> Vec<NodeId> {
+        self.exchanges.retain(|_, exchange| !has_elapsed(now, exchange.needed_at, RENEWAL_DURATION));
+        let poll_exchange = |(node, exchange): (&NodeId, &mut Exchange)| {
+            crate::timer::poll_interval(now, &mut exchange.requested_at, RENEWAL_INTERVAL).then_some(*node)
+        };
+        self.exchanges.iter_mut().filter_map(poll_exchange).collect()
+    }
+}
+
+impl Context {
+    /// Returns whether every write needs a check, and not only a new private value.
+    pub fn checks_all_writes(&self) -> bool {
+        self.membership.get_active_level() >= MEMBERSHIP_CHECK_LEVEL
+    }
+
+    /// This node holds every revocation that was confirmed before the returned time, as far as the shard of
+    /// `descriptor` is concerned.
+    pub fn get_membership_check_expiry(&self, descriptor: &Descriptor) -> Timestamp {
+        self.membership_check.compute_expiry(descriptor.replicas.map(|replica| replica.node))
+    }
+
+    /// Returns whether the check of `descriptor` is current, and starts or renews it if that is due.
+    pub fn poll_membership_check(&mut self, descriptor: &Descriptor) -> bool {
+        let nodes =
+            self.membership_check.poll_replicas(descriptor.replicas.map(|replica| replica.node), self.now);
+        self.send_check_requests(nodes);
+        self.now < self.get_membership_check_expiry(descriptor)
+    }
+
+    pub fn renew_membership_checks(&mut self) {
+        let nodes = self.membership_check.poll_renewals(self.now);
+        self.send_check_requests(nodes);
+    }
+
+    /// Returns whether this node holds exactly `revision` of the lab of `node`.
+    pub fn has_lab_revision(&self, node: &NodeId, revision: &LabRevision) -> bool {
+        self.membership.get_lab(&node.lab).is_some_and(|lab| lab.compute_revision() == *revision)
+    }
+
+    pub fn count_own_revoked_keys(&self) -> usize {
+        self.membership.get_lab(&self.me.node.lab).map_or(0, jesper_types::Lab::count_revoked_keys)
+    }
+
+    fn send_check_requests(&mut self, nodes: Vec<NodeId>) {
+        if !self.checks_all_writes() {
+            return self.membership_check.unsent_requests.extend(nodes);
+        }
+        let lab = self.membership.get_lab(&self.me.node.lab).filter(|_| !nodes.is_empty());
+        let Some(revision) = lab.map(jesper_types::Lab::compute_revision) else { return };
+        let id = self.now.wrapping_add(self.membership_check.id_offset);
+        for node in nodes {
+            self.send_message(
+                node,
+                PeerMessage::MembershipCheck(MembershipCheckMessage::Request { id, revision }),
+            );
         }
     }
 }
@@ -76,24 +152,40 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn three_requested_responses_count_until_a_silence() {
+    const START_TIME: Timestamp = 100 * SECOND;
+    const ID_OFFSET: u64 = 1 << 40;
+
+    fn start_check() -> (MembershipCheck, ReplicaNodes) {
         let pool = GeneratedPool::new(1, &[1; 6], PoolSettings::default());
-        let nodes = Vec::from_iter(pool.membership.list_nodes().take(3));
-        let mut check = MembershipCheck::default();
-        for now in [SECOND, 10 * SECOND] {
-            assert!(!check.is_current(now));
-            check.record_message(now);
-            nodes.iter().for_each(|node| check.record_response(*node));
-            for expected_count in [3, 0] {
-                check.add_candidates(nodes.clone());
-                assert_eq!(check.take_due_requests(now).len(), expected_count);
-            }
-            for node in &nodes {
-                assert!(!check.is_current(now));
-                check.record_response(*node);
-            }
-            assert!(check.is_current(now + SECOND));
+        let replicas = std::array::from_fn(|index| pool.labs[index + 1].get_node(0));
+        let mut check = MembershipCheck::new(ID_OFFSET);
+        assert_eq!(check.poll_replicas(replicas, START_TIME), replicas);
+        assert_eq!(check.poll_replicas(replicas, START_TIME), []);
+        (check, replicas)
+    }
+
+    #[test]
+    fn check_expires_one_period_after_the_requests_that_three_replicas_answered() {
+        let (mut check, replicas) = start_check();
+        for node in &replicas[..3] {
+            assert_eq!(check.compute_expiry(replicas), 0);
+            check.record_answer(*node, START_TIME + ID_OFFSET, START_TIME + 4 * SECOND);
         }
+        let later_time = START_TIME + 30 * SECOND;
+        assert_eq!(check.poll_renewals(later_time).len(), REPLICA_COUNT);
+        for node in &replicas[..2] {
+            check.record_answer(*node, later_time + ID_OFFSET, later_time);
+        }
+        assert_eq!(check.compute_expiry(replicas), START_TIME + MEMBERSHIP_CHECK_PERIOD_US);
+        assert_eq!(check.poll_renewals(START_TIME + RENEWAL_DURATION), []);
+    }
+
+    #[test]
+    fn answers_to_another_process_and_future_ids_do_not_count() {
+        let (mut check, replicas) = start_check();
+        for id in [START_TIME, START_TIME + ID_OFFSET + SECOND] {
+            replicas.iter().for_each(|node| check.record_answer(*node, id, START_TIME));
+        }
+        assert_eq!(check.compute_expiry(replicas), 0);
     }
 }

@@ -18,6 +18,8 @@ pub type RetirementAges = [u64; REPLICA_COUNT];
 const BULK_COMMIT_BYTES: usize = 256 << 10;
 /// Limits the lists whose items are far larger in memory than encoded. One frame of them could take gigabytes.
 const MAX_COMPACT_ITEMS: usize = 1 << 16;
+/// Exceeds the number of node lists and key rings that a node keeps of one lab.
+const MAX_LAB_UPDATES: usize = 16;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -60,6 +62,7 @@ pub enum PeerMessage {
     Distribution(DistributionMessage),
     /// Precedes the report that answers a probe, and repeats that probe's `sent_at`.
     ProbeEcho(jesper_types::Timestamp),
+    MembershipCheck(MembershipCheckMessage),
     /// Stays the last variant, because no release sends it.
     NextLevel(test_hooks::NextLevelValue),
 }
@@ -317,6 +320,20 @@ pub enum LeaseMessage {
     },
 }
 
+/// A node asks a replica of one of its lab's shards for that lab's node lists and key rings.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum MembershipCheckMessage {
+    Request {
+        id: u64,
+        revision: LabRevision,
+    },
+    Answer {
+        id: u64,
+        #[borsh(deserialize_with = "decode_bounded_list::<MAX_LAB_UPDATES, MembershipUpdate, _>")]
+        updates: Vec<MembershipUpdate>,
+    },
+}
+
 /// A node with a quarantine asks a directory node of its lab whether the pool can do without that data.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum RepairScanMessage {
@@ -425,6 +442,7 @@ impl PeerMessage {
         match self {
             Self::NextLevel(_) => test_hooks::NextLevelValue::LEVEL,
             Self::ProbeEcho(_)
+            | Self::MembershipCheck(_)
             | Self::Shard(_, ShardMessage::RetirementAges(_))
             | Self::Gossip(GossipMessage::Seals(_)) => 6,
             _ => MIN_LEVEL,
@@ -448,6 +466,7 @@ impl PeerMessage {
                 | Self::WriterAssignments { .. }
                 | Self::DiskStalled
                 | Self::Lease(_)
+                | Self::MembershipCheck(_)
                 | Self::Distribution(
                     DistributionMessage::Answer { .. }
                         | DistributionMessage::DeclineRelay { .. }

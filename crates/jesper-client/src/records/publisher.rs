@@ -2,6 +2,7 @@
 
 mod lock;
 mod reservation;
+mod revocation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

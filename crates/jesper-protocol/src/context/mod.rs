@@ -87,6 +87,7 @@ impl Context {
         seed: [u8; 32],
         now: Timestamp,
     ) -> Self {
+        let id_offset = u64::from_le_bytes(hash_value(&seed).as_chunks().0[0]);
         Self {
             now,
             wall_clock_offset: 0,
@@ -99,13 +100,13 @@ impl Context {
             spill_directory: None,
             unlogged_heads: UnloggedHeads::load(&ledger, now),
             has_unreadable_file: false,
-            lease: Lease::new(now, u64::from_le_bytes(hash_value(&seed).as_chunks().0[0])),
+            lease: Lease::new(now, id_offset),
             outbox: Outbox::default(),
             peers: PeerHealth::new(node.lab),
             budgets: Budgets::default(),
             tiers: Tiers::load(&ledger),
             membership,
-            membership_check: MembershipCheck::default(),
+            membership_check: MembershipCheck::new(id_offset),
             ledger,
             record_cache: RecordCache::default(),
             counters: Counters::default(),

@@ -14,7 +14,7 @@ use super::Core;
 use crate::{
     MILLISECOND,
     gossip::GossipMessage,
-    message::PeerMessage,
+    message::{MembershipCheckMessage, PeerMessage},
     work_shares::{Account, WorkClass, get_encoded_length},
 };
 
@@ -83,6 +83,14 @@ impl Core {
             }
             Gossip(Successions(items)) => self.schedule_list(from, items, |part| Gossip(Successions(part))),
             Gossip(Sizes(items)) => self.schedule_list(from, items, |part| Gossip(Sizes(part))),
+            PeerMessage::MembershipCheck(MembershipCheckMessage::Answer { id, updates })
+                if !updates.is_empty() =>
+            {
+                self.schedule_list(from, updates, |part| Gossip(Membership(part)));
+                // It follows them in their queue, and a queue that has dropped one of them drops it too.
+                let answer = MembershipCheckMessage::Answer { id, updates: Vec::new() };
+                self.schedule_in_class(from, PeerMessage::MembershipCheck(answer), WorkClass::Gossip)
+            }
             message => self.schedule_part(from, message),
         }
     }
@@ -162,10 +170,19 @@ impl Core {
     fn schedule_part(&mut self, from: NodeId, message: PeerMessage) {
         let class = match message {
             PeerMessage::Gossip(_) => WorkClass::Gossip,
+            PeerMessage::MembershipCheck(MembershipCheckMessage::Request { revision, .. })
+                if !self.context.has_lab_revision(&from, &revision) =>
+            {
+                WorkClass::Gossip
+            }
             // Receipts and pings take constant time, so the admission control's estimate is exact.
             _ if message.may_overtake_commits() => return self.process_charged_message(None, from, message),
             _ => WorkClass::Replication,
         };
+        self.schedule_in_class(from, message, class);
+    }
+
+    fn schedule_in_class(&mut self, from: NodeId, message: PeerMessage, class: WorkClass) {
         let account = Account { lab: from.lab, class };
         let ticket = self.prefetch_commit(from, &message);
         if ticket.is_none()

@@ -4,8 +4,8 @@ use jesper_types::{wire::MAX_ROUTE_SUCCESSIONS, *};
 
 use super::Core;
 use crate::{
-    gossip::Gossip,
-    message::{AuditMessage, LineageRequest, PeerMessage, ShardMessage},
+    gossip::{Gossip, GossipMessage},
+    message::{AuditMessage, LineageRequest, MembershipCheckMessage, PeerMessage, ShardMessage},
     shard::{LocalShard, MAX_COMMIT_MUTATIONS},
     unlogged_heads::HeadSource,
 };
@@ -36,18 +36,23 @@ impl Core {
 
     pub(super) fn process_message(&mut self, from: NodeId, message: PeerMessage) {
         let context = &mut self.context;
-        if from.lab != context.me.node.lab {
-            context.membership_check.record_message(context.now);
-        }
         match message {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
             PeerMessage::Gossip(message) => {
-                let was_current = context.membership_check.is_current(context.now);
+                let may_end_check =
+                    !context.checks_all_writes() && matches!(message, GossipMessage::Summary { .. });
                 self.gossip.handle_message(context, from, message);
-                if !was_current && context.membership_check.is_current(context.now) {
-                    let shards = self.shards.iter().filter(|(_, local)| local.has_pending_writes());
-                    self.dirty.extend(shards.map(|(id, _)| *id));
+                if may_end_check {
+                    self.resume_checked_writes(from);
                 }
+            }
+            PeerMessage::MembershipCheck(MembershipCheckMessage::Request { id, revision }) => {
+                self.gossip.answer_membership_check(context, from, id, &revision)
+            }
+            // `schedule_message` has put the answer's updates before it.
+            PeerMessage::MembershipCheck(MembershipCheckMessage::Answer { id, .. }) => {
+                self.gossip.record_check_answer(context, from, id);
+                self.resume_checked_writes(from);
             }
             PeerMessage::Ping if context.is_stopping => context.send_message(from, PeerMessage::Leaving),
             PeerMessage::Ping => {
@@ -115,6 +120,15 @@ impl Core {
             }
             PeerMessage::Audit(id, message) => self.process_audit_message(from, id, message),
         }
+    }
+
+    /// Advances the shards whose writes can have waited for the membership check's answer of `replica`.
+    fn resume_checked_writes(&mut self, replica: NodeId) {
+        let shards = self
+            .shards
+            .iter()
+            .filter(|(_, local)| local.has_pending_writes() && local.descriptor().has_replica_node(&replica));
+        self.dirty.extend(shards.map(|(id, _)| *id));
     }
 
     fn process_audit_message(&mut self, from: NodeId, id: ShardId, message: AuditMessage) {

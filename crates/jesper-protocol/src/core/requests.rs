@@ -180,6 +180,7 @@ impl Core {
             Request::AcceptLoss { shard } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
                 let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
+                require_membership_check(context, local.descriptor())?;
                 local.request_acceptance(context)?;
                 self.wait_for_seal(shard, token, false);
                 None
@@ -187,6 +188,10 @@ impl Core {
             Request::Resume { shard, policy } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
                 let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
+                // Only these policies can abandon a saved write.
+                if !matches!(policy, ResumePolicy::Lossless) {
+                    require_membership_check(context, local.descriptor())?;
+                }
                 local.handle_resume(context, token, policy);
                 None
             }
@@ -217,18 +222,14 @@ impl Core {
         write: &WriteRequest,
         error: AccessError,
     ) -> Refusal {
-        if !matches!(error, AccessError::UnknownDataKey | AccessError::DivergentKeyRings)
-            || self.context.membership_check.is_current(self.context.now)
-        {
+        if !matches!(error, AccessError::UnknownDataKey | AccessError::DivergentKeyRings) {
             return deny_permission(error);
         }
         match self.find_owned_shard(principal, &write.shard, Some(&write.key)) {
             Ok((local, context, gossip)) => {
-                context
-                    .membership_check
-                    .add_candidates(local.descriptor().replicas.map(|replica| replica.node));
+                let is_current = context.poll_membership_check(local.descriptor());
                 gossip.send_membership_checks(context);
-                Refusal::CatchingUp
+                if is_current { deny_permission(error) } else { Refusal::CatchingUp }
             }
             Err(refusal) => refusal,
         }
@@ -311,6 +312,13 @@ impl Core {
         result.inspect_err(|_| context.counters.rejected_commits += 1).map_err(refuse_as_invalid)?;
         if local.has_head(context, &commit.head) { Ok(Response::Done) } else { Err(Refusal::CatchingUp) }
     }
+}
+
+/// Refuses a request that may come from a revoked key, unless too few replicas remain to tell. The client repeats it.
+fn require_membership_check(context: &mut Context, descriptor: &Descriptor) -> Result<(), Refusal> {
+    let is_possible = context.checks_all_writes()
+        && REPLICA_COUNT - context.count_retired_replicas(descriptor) + 1 >= QUORUM_SIZE;
+    if is_possible && !context.poll_membership_check(descriptor) { Err(Refusal::CatchingUp) } else { Ok(()) }
 }
 
 fn deny_permission(reason: impl Display) -> Refusal {

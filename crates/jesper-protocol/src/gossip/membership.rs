@@ -9,14 +9,15 @@ use std::sync::Arc;
 use jesper_store::Ledger;
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{
-    Evidence, Hash, Incarnation, LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest, MembershipError,
-    MembershipUpdate, NodeId, decode, encode, get_own_level,
+    Evidence, Hash, Incarnation, LabId, LabRevision, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest,
+    MembershipError, MembershipUpdate, NodeId, decode, encode, get_own_level,
 };
 
 use super::message::{compute_checksum, count_fitting_items, send_batches, send_message};
 use super::overlay::{Group, is_directory_node, select_foreign_node};
 use super::{Gossip, GossipMessage, RequestKind};
 use crate::context::Context;
+use crate::message::{MembershipCheckMessage, PeerMessage};
 
 /// Certificates and node lists, in one entry because they depend on each other's order. Incarnations change more
 /// often, so each node's has its own entry, whose key extends this one and therefore sorts after it.
@@ -130,11 +131,36 @@ impl Gossip {
         }
     }
 
-    /// Sends the due requests of the membership check. A request has no response if this node lacks nothing, so the
-    /// reply to a summary marks its end.
+    pub(crate) fn answer_membership_check(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        id: u64,
+        revision: &LabRevision,
+    ) {
+        let Some(lab) = context.membership.get_lab(&from.lab) else { return };
+        let updates = lab.list_updates_after(revision);
+        if updates.is_empty() || self.admit_answer(from.lab) {
+            context.send_message(
+                from,
+                PeerMessage::MembershipCheck(MembershipCheckMessage::Answer { id, updates }),
+            );
+        }
+    }
+
+    /// The answer does not count while this node has not accepted the root key rotation that it reports.
+    pub(crate) fn record_check_answer(&self, context: &mut Context, from: NodeId, id: u64) {
+        if !self.update_reports.own_rotation_holders.contains(&from.lab) {
+            context.membership_check.record_answer(from, id, context.now);
+        }
+    }
+
+    /// Sends the membership check's requests before level 6. A request has no response if this node lacks nothing, so
+    /// the reply to a summary marks its end.
     pub(crate) fn send_membership_checks(&self, context: &mut Context) {
-        for node in context.membership_check.take_due_requests(context.now) {
-            send_message(context, node, GossipMessage::MembershipRequest(self.forwarded.digest.clone()));
+        for node in context.membership_check.take_unsent_requests() {
+            let digest = context.membership.compute_lab_digest(&context.me.node.lab);
+            send_message(context, node, GossipMessage::MembershipRequest(digest));
             self.send_summary(context, node, false);
         }
     }

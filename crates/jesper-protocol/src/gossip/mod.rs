@@ -110,8 +110,11 @@ impl Gossip {
             Summary { checksums, sent_at, is_reply, fork_time } => {
                 context.add_clock_sample(from, sent_at);
                 fork_time.inspect(|sample| self.compare_fork_time(context, *sample));
-                if is_reply && !self.update_reports.own_rotation_holders.contains(&from.lab) {
-                    context.membership_check.record_response(from);
+                if is_reply
+                    && !context.checks_all_writes()
+                    && !self.update_reports.own_rotation_holders.contains(&from.lab)
+                {
+                    context.membership_check.record_answer_without_id(from);
                 }
                 self.handle_summary(context, from, checksums, is_reply)
             }
@@ -198,6 +201,7 @@ impl Gossip {
         self.round_started_at = context.now;
         self.sent_requests.clear();
         self.answer_counts.clear();
+        context.renew_membership_checks();
         self.pass_evidence_to_lab(context);
         self.send_due_summaries(context);
         self.run_usage_round(context);

@@ -34,9 +34,7 @@ impl Gossip {
         if self.round.is_multiple_of(KEEPALIVE_ROUNDS) {
             recipients.extend(select_in_rotation(neighbours.iter(), self.round / KEEPALIVE_ROUNDS));
         }
-        if context.peers.clocks.needs_samples(self.round)
-            || context.membership_check.needs_message(context.now)
-        {
+        if context.peers.clocks.needs_samples(self.round) {
             recipients.extend(self.select_foreign_contact(context, &neighbours));
         }
         for node in recipients {

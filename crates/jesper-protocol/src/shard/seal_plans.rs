@@ -152,8 +152,12 @@ impl LocalShard {
         let writer = self.role.as_writer_mut().filter(|_| !context.is_stopping)?;
         let (term, update_count) = (writer.term, writer.update_count);
         let state = &mut writer.reconfiguration;
-        if let Some(ApprovedPlan { plan, approvals, split_key, group }) =
-            state.take_approved_plan(&self.shard.descriptor.replicas)
+        // Otherwise a writer that has missed a revocation could move to replicas that have missed it too.
+        let is_checked = !context.checks_all_writes()
+            || context.now < context.get_membership_check_expiry(&self.shard.descriptor);
+        if is_checked
+            && let Some(ApprovedPlan { plan, approvals, split_key, group }) =
+                state.take_approved_plan(&self.shard.descriptor.replicas)
         {
             let mut successors = self.build_successors(context, term, &plan, split_key);
             successors[0].slot = group.unwrap_or(successors[0].slot);
@@ -164,6 +168,7 @@ impl LocalShard {
             self.refresh_standby(context, &mut state, update_count);
             let plan = self.select_plan(context, &mut state);
             if let Some(plan) = &plan {
+                context.poll_membership_check(&self.shard.descriptor);
                 self.send_to_peers(context, &ShardMessage::Propose(Box::new(plan.clone())));
             }
             state.set_proposal(plan);

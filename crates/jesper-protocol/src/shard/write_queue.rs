@@ -42,12 +42,19 @@ struct QueuedWrite {
     received_at: Timestamp,
     /// The generation of the membership that has authorized the write.
     membership_generation: u64,
-    is_new_private_value: bool,
+    /// The number of revoked keys of the own lab in that membership.
+    revoked_key_count: usize,
+    needs_membership_check: bool,
     /// Loads the key's record.
     ticket: Option<ReadTicket>,
 }
 
 impl QueuedWrite {
+    /// An answer to a request that followed the write covers it, however late that answer is.
+    fn awaits_membership(&self, check_expiry: Timestamp) -> bool {
+        self.needs_membership_check && self.received_at >= check_expiry
+    }
+
     /// A cancellation needs an old request id, and is harmless even if that id has already been applied.
     fn is_exempt_from(&self, refusal: &Refusal) -> bool {
         matches!(refusal, Refusal::OutcomeUnknown(_))
@@ -61,8 +68,9 @@ impl WriteQueue {
     }
 
     /// Returns whether a write waits neither for the disk nor for the membership check.
-    pub fn has_ready_write(&self, context: &Context) -> bool {
-        self.0.iter().any(|write| !ReadTicket::is_pending(&write.ticket)) && !self.awaits_membership(context)
+    pub fn has_ready_write(&self, check_expiry: Timestamp) -> bool {
+        let mut checked_writes = self.0.iter().take_while(|write| !write.awaits_membership(check_expiry));
+        checked_writes.any(|write| !ReadTicket::is_pending(&write.ticket))
     }
 
     /// Returns whether the oldest write arrived at least `duration` ago.
@@ -86,9 +94,8 @@ impl WriteQueue {
         }
     }
 
-    fn awaits_membership(&self, context: &Context) -> bool {
-        !context.membership_check.is_current(context.now)
-            && self.0.iter().any(|write| write.is_new_private_value)
+    fn awaits_membership(&self, check_expiry: Timestamp) -> bool {
+        self.0.iter().any(|write| write.awaits_membership(check_expiry))
     }
 
     fn find_pending_ticket(&self, key: &Key) -> Option<ReadTicket> {
@@ -148,9 +155,10 @@ impl LocalShard {
                 .find_pending_ticket(&mutation.key)
                 .or_else(|| self.prefetch_replaced_records(context, std::slice::from_ref(&mutation)))
         });
-        let is_new_private_value = RecordSalt::find_new_salt(&mutation.key, &mutation.operation).is_some();
-        if is_new_private_value && !context.membership_check.is_current(context.now) {
-            self.request_membership_check(context);
+        let needs_membership_check = context.checks_all_writes()
+            || RecordSalt::find_new_salt(&mutation.key, &mutation.operation).is_some();
+        if needs_membership_check {
+            context.poll_membership_check(self.descriptor());
             gossip.send_membership_checks(context);
         }
         self.queue.0.push_back(QueuedWrite {
@@ -162,23 +170,27 @@ impl LocalShard {
             growth_refusal,
             received_at: context.now,
             membership_generation: context.membership.generation(),
-            is_new_private_value,
+            revoked_key_count: context.count_own_revoked_keys(),
+            needs_membership_check,
         });
         Ok(())
     }
 
-    fn request_membership_check(&self, context: &mut Context) {
-        context.membership_check.add_candidates(self.descriptor().replicas.map(|replica| replica.node));
-    }
-
     /// A revocation also applies to the writes that are queued when it arrives.
-    fn reauthorize_write(&self, context: &Context, write: &QueuedWrite) -> Result<(), AccessError> {
+    fn reauthorize_write(&self, context: &Context, write: &QueuedWrite) -> Result<(), Refusal> {
         let (membership, mutation) = (&context.membership, &write.mutation);
         if membership.generation() == write.membership_generation {
             return Ok(());
         }
-        let principal = membership.authenticate(self.descriptor().owner, mutation.author)?;
-        membership.authorize_write(&principal, &mutation.key, &mutation.operation)
+        let deny_write = |error: AccessError| Refusal::PermissionDenied(error.to_string());
+        let principal =
+            membership.authenticate(self.descriptor().owner, mutation.author).map_err(deny_write)?;
+        membership.authorize_write(&principal, &mutation.key, &mutation.operation).map_err(deny_write)?;
+        // A node writes on behalf of a job's submitter, and repeats the write only if that key is still valid.
+        if principal.node().is_some() && context.count_own_revoked_keys() != write.revoked_key_count {
+            return Err(Refusal::CatchingUp);
+        }
+        Ok(())
     }
 
     /// Returns a ticket if a record that `mutations` replace is outside the page cache.
@@ -209,7 +221,9 @@ impl LocalShard {
         let last_timestamp = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
         // The queue can hold far more than the reserves of replicas that have filled since it admitted a write.
         let space_refusal = self.check_replica_space(context).err();
+        let check_expiry = context.get_membership_check_expiry(self.descriptor());
         while mutations.len() < MAX_COMMIT_MUTATIONS
+            && self.queue.0.front().is_some_and(|write| !write.awaits_membership(check_expiry))
             && byte_count < MAX_COMMIT_BYTES
             && let Some(mut write) = self.queue.pop_write(context)
         {
@@ -230,8 +244,8 @@ impl LocalShard {
             let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
             let is_conditional =
                 is_write_once || write.condition != Condition::Always || write.growth_refusal.is_some();
-            let response = if let Err(error) = self.reauthorize_write(context, &write) {
-                Some(Response::Refused(Refusal::PermissionDenied(error.to_string())))
+            let response = if let Err(refusal) = self.reauthorize_write(context, &write) {
+                Some(Response::Refused(refusal))
             } else if let Err(refusal) = context.peers.clocks.check_request_id(
                 mutation.request_id,
                 context.get_wall_time(),
@@ -279,8 +293,10 @@ impl LocalShard {
     }
 
     pub(super) fn tick_queue(&mut self, context: &mut Context) {
-        if self.queue.awaits_membership(context) {
-            self.request_membership_check(context);
+        if !self.queue.is_empty()
+            && self.queue.awaits_membership(context.get_membership_check_expiry(self.descriptor()))
+        {
+            context.poll_membership_check(self.descriptor());
         }
         while self.queue.0.front().is_some_and(|write| self.has_expired(context, write))
             && let Some(write) = self.queue.pop_write(context)

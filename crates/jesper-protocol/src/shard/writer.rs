@@ -134,7 +134,9 @@ impl LocalShard {
                 self.get_tick_time(context)
             }
         };
-        self.queue.has_ready_write(context).then(get_time)
+        let is_ready = !self.queue.is_empty()
+            && self.queue.has_ready_write(context.get_membership_check_expiry(self.descriptor()));
+        is_ready.then(get_time)
     }
 
     /// Sends the latest certificate, unless a commit has carried it.

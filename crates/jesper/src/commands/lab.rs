@@ -55,7 +55,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             LabCommand::Join { pool, lab } => join_pool(&pool, &lab, context).await,
             LabCommand::Publish { lab, after_version, discard_rotation } => {
                 let mut session = lab.open_session(context).await?;
-                session.discards_rotation = discard_rotation;
+                (session.discards_rotation, session.is_repetition) = (discard_rotation, true);
                 match after_version.map(|version| version.max(session.lab.list().version)) {
                     Some(version) => {
                         session.lab.save_list_as(compute_next_version(version, OFFLINE_VERSION_STEP))?

@@ -1,6 +1,7 @@
 //! What the commands that use a lab's root key share: they lock the lab, fetch the membership, reserve a version, sign the
 //! change and publish it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,11 +9,14 @@ use anyhow::{Context as _, Result, bail};
 use jesper_admin::{CLIENT_FILE_NAME, LabDirectory};
 use jesper_client::{Client, LabSurvey, Publisher, RecordClient, Routing, create_routing};
 use jesper_types::wire::{VersionClaim, VersionReservation};
-use jesper_types::{ClientConfig, DataKeys, Lab, Membership, RESERVED_VERSION_STEP, compute_next_version};
+use jesper_types::{
+    ClientConfig, DataKeys, Lab, Membership, NodeId, RESERVED_VERSION_STEP, compute_next_version,
+};
 use serde_json::Value;
 
 use super::membership_lock::MembershipLock;
 use super::publication::{Publication, check_rotation, require_lab_count, require_own_nodes, require_quorum};
+use super::revocation::confirm_revocations;
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +46,8 @@ pub struct LabSession<'a> {
     pub is_online: bool,
     /// Overrides the reservation of an interrupted root key rotation.
     pub discards_rotation: bool,
+    /// Also confirms the revocations that earlier commands have published.
+    pub is_repetition: bool,
     /// The number of labs from which the session has fetched the membership.
     responding_lab_count: usize,
     /// The pool of a directory whose `lab.toml` is from before `lab join`.
@@ -105,6 +111,7 @@ impl LabArguments {
             is_online,
             lab,
             discards_rotation: false,
+            is_repetition: false,
             responding_lab_count: 0,
             unjoined_pool,
             routing: self.load_routing(context)?,
@@ -223,16 +230,20 @@ impl LabSession<'_> {
         if !self.is_online {
             return Ok(self.lab.save_list()?);
         }
-        match self.reserve_version().await {
+        let known = self.lab.get_membership()?.clone();
+        let holders = match self.reserve_version().await {
             Ok(version) => {
                 self.lab.save_list_as(version)?;
-                self.publish_signed_list().await.context(
+                Some(self.publish_signed_list().await.context(
                     "the change is signed and saved, but the pool has not confirmed it; retry with `jesper lab publish`",
-                )?;
+                )?)
             }
-            Err(error) => self.revoke_without_quorum(error).await?,
-        }
-        Ok(self.lab.distribute_pool_files()?)
+            Err(error) => self.revoke_without_quorum(error).await.map(|()| None)?,
+        };
+        self.lab.distribute_pool_files()?;
+        let Some((file, holders)) = self.lab.file().zip(holders) else { return Ok(()) };
+        let publisher = self.create_publisher(self.lab.get_membership()?);
+        confirm_revocations(&publisher, file, &known, holders, self.is_repetition).await
     }
 
     /// Returns a version above every one that another command can have signed, for a list that is derived from the
@@ -274,8 +285,9 @@ impl LabSession<'_> {
         unreachable!("the last attempt returns")
     }
 
-    /// Publishes `lab.toml`, and then a list whose key ring includes any other one that the nodes hold.
-    async fn publish_signed_list(&mut self) -> Result<()> {
+    /// Publishes `lab.toml`, and then a list whose key ring includes any other one that the nodes hold. Returns the
+    /// nodes that confirm the last list.
+    async fn publish_signed_list(&mut self) -> Result<BTreeSet<NodeId>> {
         for _ in 0..MAX_SIGNED_LISTS {
             let file = self.lab.file().context("lab.toml is missing")?.clone();
             let (known, publisher) =
@@ -287,10 +299,10 @@ impl LabSession<'_> {
                 is_ring_complete = !self.lab.has_outdated_file() && !self.lab.lacks_recovered_generation();
             }
             if is_ring_complete {
-                publication.publish_file().await?;
+                let holders = publication.publish_file().await?;
                 self.apply_survey(publisher.query_lab_membership(&known, false).await?)?;
                 if !self.get_published_lab()?.needs_new_key_ring() {
-                    return Ok(());
+                    return Ok(holders);
                 }
             }
             let version = self.reserve_version().await?;

@@ -32,6 +32,7 @@ mod publication;
 mod put;
 mod repair;
 mod restore;
+mod revocation;
 mod rm;
 mod s3;
 mod snapshot;

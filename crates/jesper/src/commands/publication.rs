@@ -5,13 +5,16 @@
 //! a ring that supersedes those that the nodes have kept. It starts only if all nodes of the lab respond, because
 //! fewer labs than a quorum can hold a retirement, or a generation under which such a node has saved values.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context as _, Result, bail, ensure};
 use jesper_admin::LabFile;
 use jesper_client::{LabSurvey, Publisher, RecordClient, ReservationOutcome};
 use jesper_types::wire::VersionClaim;
-use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate, NodeList, Verifier};
+use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate, NodeId, NodeList, Verifier};
 
 use super::membership_lock::MembershipLock;
+use super::revocation::confirm_revocations;
 use crate::exit::ExitCode;
 
 /// One attempt to publish `file`, which is not outdated by the membership `known`.
@@ -53,12 +56,10 @@ impl<'a> Publication<'a> {
         Ok(survey)
     }
 
-    /// Publishes the list and the key ring, and fails unless a quorum of labs confirms them.
-    pub async fn publish_file(&self) -> Result<()> {
-        require_quorum(
-            &self.publisher.publish_reserved_updates(self.file.list_updates()).await,
-            "hold the change",
-        )
+    /// Publishes the list and the key ring, and fails unless a quorum of labs confirms them. Returns the nodes that do.
+    pub async fn publish_file(&self) -> Result<BTreeSet<NodeId>> {
+        let outcome = self.publisher.publish_reserved_updates(self.file.list_updates()).await;
+        require_quorum(&outcome, "hold the change").map(|()| outcome.accepting_nodes)
     }
 
     /// Publishes the file, for which `quorum_error` has prevented a reservation, if it only revokes keys. That succeeds
@@ -119,7 +120,9 @@ pub async fn publish_lab_file(client: &RecordClient, file: &LabFile, is_forced: 
             );
         }
     }
-    publication.publish_file().await.context("the publication is incomplete; repeat it")?;
+    let holders = publication.publish_file().await.context("the publication is incomplete; repeat it")?;
+    let is_repetition = *publication.published.get_current_list() == file.lab;
+    confirm_revocations(&publisher, file, &survey.membership, holders, is_repetition).await?;
     if !is_self_revoking {
         let survey = publisher.query_lab_membership(&survey.membership, false).await?;
         client.refresh_membership().await?;

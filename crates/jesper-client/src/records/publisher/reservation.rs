@@ -1,9 +1,9 @@
 //! Reserves the version of a membership change at a quorum of labs, and publishes the change under that reservation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::wire::{LockAction, Refusal, Request, Response, VersionClaim, VersionReservation};
-use jesper_types::{LabId, MembershipUpdate, RESERVED_VERSION_STEP};
+use jesper_types::{LabId, MembershipUpdate, NodeId, RESERVED_VERSION_STEP};
 
 use super::lock::list_accepting_nodes;
 use super::{NodeResult, Publisher, count_voting_labs};
@@ -15,6 +15,7 @@ const MAX_SKIPPED_VERSIONS: u64 = 1000 * RESERVED_VERSION_STEP;
 /// How the labs have answered a reservation, or a publication under it.
 #[derive(Debug)]
 pub struct ReservationOutcome {
+    pub accepting_nodes: BTreeSet<NodeId>,
     pub accepting_lab_count: usize,
     pub quorum: usize,
     /// The highest reservation of each lab that has granted one to another change, highest first. One can be a lie.
@@ -74,7 +75,14 @@ impl Publisher {
         conflicts.sort_by_key(|granted| std::cmp::Reverse(granted.version));
         let (accepting_lab_count, quorum) =
             (count_voting_labs(&self.voters, &nodes), self.voters.compute_lab_quorum());
-        ReservationOutcome { accepting_lab_count, quorum, conflicts, is_outdated, refusal }
+        ReservationOutcome {
+            accepting_nodes: nodes,
+            accepting_lab_count,
+            quorum,
+            conflicts,
+            is_outdated,
+            refusal,
+        }
     }
 }
 
@@ -90,6 +98,7 @@ mod tests {
                 .map(|&version| VersionReservation { version, ..Default::default() })
                 .collect();
             ReservationOutcome {
+                accepting_nodes: BTreeSet::new(),
                 accepting_lab_count: 0,
                 quorum: 4,
                 conflicts,

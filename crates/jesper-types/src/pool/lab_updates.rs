@@ -1,0 +1,50 @@
+//! Selects membership updates by lab, so that one lab's updates cannot keep another's from a process.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Lab, MembershipUpdate};
+use crate::Hash;
+
+/// A replica's answer lets a node of the owner accept writes until this long after the node's request.
+pub const MEMBERSHIP_CHECK_PERIOD_US: u64 = 5_000_000;
+/// The wait that outlasts [`MEMBERSHIP_CHECK_PERIOD_US`] on another machine's monotonic clock.
+pub const MEMBERSHIP_CHECK_WAIT_US: u64 = MEMBERSHIP_CHECK_PERIOD_US / 10 * 11;
+/// From this active level on, every write needs a membership check. Before it, only a new private value does.
+pub const MEMBERSHIP_CHECK_LEVEL: crate::Level = 6;
+
+/// Identifies the node lists and key rings that a process holds of one lab.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LabRevision {
+    /// The number of root key rotations, and the version.
+    precedence: (u64, u64),
+    list_hash: Hash,
+    key_ring_hash: Option<Hash>,
+}
+
+impl Lab {
+    pub fn compute_revision(&self) -> LabRevision {
+        LabRevision {
+            precedence: self.get_current_list().get_precedence(),
+            list_hash: self.list_hash,
+            key_ring_hash: self.key_rings.compute_hash(),
+        }
+    }
+
+    /// Returns the node lists and key rings that the holder of `remote` may lack.
+    pub fn list_updates_after(&self, remote: &LabRevision) -> Vec<MembershipUpdate> {
+        let (local, mut updates) = (self.compute_revision(), Vec::new());
+        if local.list_hash != remote.list_hash && local.precedence >= remote.precedence {
+            updates.extend(self.lists.iter().rev().cloned().map(MembershipUpdate::NodeList));
+        }
+        // The holder of a later list can lack its key ring.
+        if local.key_ring_hash != remote.key_ring_hash && local.precedence.0 >= remote.precedence.0 {
+            updates.extend(self.key_rings.iter().cloned().map(MembershipUpdate::KeyRing));
+        }
+        updates
+    }
+
+    /// Returns a number that changes with each revocation.
+    pub fn count_revoked_keys(&self) -> usize {
+        self.key_rings.iter().map(|ring| ring.revoked_keys.len()).sum()
+    }
+}
