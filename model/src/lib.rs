@@ -7,6 +7,7 @@
 //! [`full_replicas`] the read votes of replicas that cannot catch up.
 //! [`late_promises`] checks the confirmation of promises and receipts, and [`overdue_writers`] when a repair stops waiting for a writer.
 //! [`leases`] checks that a forced seal outlasts the leases of retired replicas.
+//! [`membership_checks`] checks that a confirmed revocation binds a writer that has missed it.
 //! [`lab_lists`] compares two ways to order the changes of a lab's list.
 
 pub mod forced_seals;
@@ -14,6 +15,7 @@ pub mod full_replicas;
 pub mod lab_lists;
 pub mod late_promises;
 pub mod leases;
+pub mod membership_checks;
 pub mod old_disks;
 pub mod overdue_writers;
 pub mod possible_loss;

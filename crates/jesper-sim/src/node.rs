@@ -240,7 +240,12 @@ impl Simulation {
 
     /// Passes `request` from the node's own lab directly to the node, if it runs, and discards the reply.
     pub fn submit_request(&mut self, index: usize, request: Request) {
-        let (clocks, principal) = (self.read_clocks(index), self.pool.labs[self.nodes[index].lab].get_user());
+        self.submit_request_as(index, self.pool.labs[self.nodes[index].lab].get_user(), request);
+    }
+
+    /// As [`Self::submit_request`], from `principal`.
+    pub fn submit_request_as(&mut self, index: usize, principal: Principal, request: Request) {
+        let clocks = self.read_clocks(index);
         // The event loop counts its tokens upwards, and ignores a reply to any other one.
         let token = u64::MAX - self.nodes[index].direct_request_count;
         self.nodes[index].direct_request_count += 1;

@@ -1,20 +1,30 @@
 //! Scenarios in which the owner's writer misses the publication of a revocation.
 
 use jesper_protocol::PeerMessage;
-use jesper_types::{wire::Request, *};
+use jesper_types::{
+    wire::{Request, WriteRequest},
+    *,
+};
 
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     client::Action,
     faults::Fault,
+    network::Endpoint,
     scheduler::SECOND,
     simulation::Simulation,
     workload::create_key,
 };
 
 pub(super) const SCENARIOS: &[super::Scenario] =
-    list_scenarios![restart_owner_after_revocation, isolate_owner_during_revocation,];
+    list_scenarios![
+    restart_owner_after_revocation,
+    isolate_owner_during_revocation,
+    revoke_key_of_writer_with_one_neighbour,
+    revoke_user_of_writer_with_three_replicas,
+    revoke_user_during_delayed_answers,
+];
 
 const OUTAGE_DURATION: u64 = 5 * SECOND;
 
@@ -24,6 +34,121 @@ pub fn restart_owner_after_revocation(simulation: &mut Simulation, roles: Roles)
 
 pub fn isolate_owner_during_revocation(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     miss_revocation(simulation, roles, false)
+}
+
+/// The owner keeps hearing from one replica. A put follows the confirmation, and the partition ends while it waits.
+pub fn revoke_key_of_writer_with_one_neighbour(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    ensure!(put_private_value(simulation, None)?, Convergence, "a value under the first data keys is refused");
+    let site = [&roles.writers[..], &roles.replicas[..1]].concat();
+    let (inside, outside): (Vec<_>, Vec<_>) = (0..simulation.nodes.len())
+        .map(Endpoint::Node)
+        .partition(|endpoint| site.iter().any(|index| *endpoint == Endpoint::Node(*index)));
+    simulation.block_links(&inside, &outside);
+    simulation.block_links(&outside, &inside);
+    let generation = publish_revocation(simulation, &roles.replicas[1..]);
+    for _ in 0..MEMBERSHIP_CHECK_WAIT_US.div_ceil(SECOND) {
+        simulation.send_peer_message(roles.replicas[0], roles.writers[0], PeerMessage::Ping);
+        simulation.run_for(SECOND)?;
+    }
+    let action = create_private_put(simulation, None);
+    let call_index = simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+    simulation.run_for(SECOND)?;
+    simulation.heal_network();
+    let is_saved = simulation.wait_for_call(call_index)?.get_saved_write().is_some();
+    ensure!(!is_saved, Convergence, "a value under a replaced data key is saved");
+    simulation.require_put()?;
+    ensure!(put_private_value(simulation, Some(generation))?, Convergence, "the current data key is refused");
+    Ok(())
+}
+
+/// No gossip reaches the owner, and its three replicas include the one that has missed the revocation.
+pub fn revoke_user_of_writer_with_three_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    add_revocable_user(simulation, &roles)?;
+    simulation.connect_only(&[roles.writers[0], roles.replicas[0], roles.replicas[1], roles.replicas[2]]);
+    drop_all_gossip(simulation);
+    publish_revocation(simulation, &roles.replicas[1..]);
+    simulation.run_for(MEMBERSHIP_CHECK_WAIT_US)?;
+    require_revoked_user(simulation, &roles)?;
+    // Three replicas and the running writer still make progress.
+    simulation.require_put().map(drop)
+}
+
+/// The answers to the owner's last requests wait in the network until after the confirmation.
+pub fn revoke_user_during_delayed_answers(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    add_revocable_user(simulation, &roles)?;
+    simulation.require_put()?;
+    drop_all_gossip(simulation);
+    let packets = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let delayed_packets = packets.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        let is_delayed = packet.destination == Endpoint::Node(roles.writers[0])
+            && matches!(packet.payload, crate::network::Payload::Peer(PeerMessage::MembershipCheck(_)));
+        delayed_packets.borrow_mut().extend(is_delayed.then(|| packet.clone()));
+        is_delayed
+    }));
+    simulation.run_for(MEMBERSHIP_CHECK_PERIOD_US)?;
+    let old_answers = packets.take();
+    ensure!(old_answers.len() >= REPLICA_COUNT, Robustness, "the writer does not renew its check");
+    publish_revocation(simulation, &roles.replicas);
+    simulation.run_for(MEMBERSHIP_CHECK_WAIT_US)?;
+    let diversion = simulation.network.diversion.take();
+    old_answers.into_iter().for_each(|packet| simulation.send_packet(packet));
+    simulation.network.diversion = diversion;
+    simulation.run_for(SECOND)?;
+    require_revoked_user(simulation, &roles)?;
+    simulation.heal_network();
+    simulation.require_put().map(drop)
+}
+
+fn get_revoked_key() -> PublicKey {
+    SecretKey::from_seed([1; 32]).public_key()
+}
+
+fn drop_all_gossip(simulation: &mut Simulation) {
+    let indexes = Vec::from_iter(0..simulation.nodes.len());
+    simulation.drop_messages_to(&indexes, |message| matches!(message, PeerMessage::Gossip(_)));
+}
+
+fn add_revocable_user(simulation: &mut Simulation, roles: &Roles) -> CheckResult {
+    let user = UserEntry { name: "eve".into(), key: get_revoked_key(), scope: Scope::new_unrestricted() };
+    let pool_id = simulation.pool.config.id;
+    let update = simulation.pool.labs[0].update_list(&pool_id, |list| list.users.push(user));
+    simulation.submit_request(roles.writers[0], Request::PublishMembership(vec![update]));
+    simulation.run_for(OUTAGE_DURATION)
+}
+
+/// Gives the nodes at `indexes` a key ring that revokes [`get_revoked_key`], and returns its generation.
+fn publish_revocation(simulation: &mut Simulation, indexes: &[usize]) -> GenerationId {
+    let lab = &simulation.pool.labs[0];
+    let revoked_keys = [(get_revoked_key(), "eve".into())].into();
+    let ring = KeyRing::build(&lab.list, revoked_keys, &[], &[], std::slice::from_ref(&lab.root_key), false);
+    let ring = ring.ok().flatten().expect("a revocation needs a key ring");
+    let generation = ring.generations()[0].id;
+    let update = MembershipUpdate::KeyRing(lab.root_key.sign(simulation.verifier.pool(), ring).into());
+    for &index in indexes {
+        simulation.submit_request(index, Request::PublishMembership(vec![update.clone()]));
+    }
+    generation
+}
+
+/// The revoked user deletes the scenario's key at the writer, which must not sign that.
+fn require_revoked_user(simulation: &mut Simulation, roles: &Roles) -> CheckResult {
+    let (index, owner, key) = (roles.writers[0], simulation.pool.labs[0].id, create_key(0));
+    let shard = simulation.merge_directories()?.find_shard(&owner, key.as_bytes()).expect("lab 0 has a shard").id;
+    let request = Request::Write(WriteRequest {
+        shard,
+        key: key.clone(),
+        operation: Operation::Delete,
+        request_id: RequestId { created_at: simulation.scheduler.now, nonce: 1 },
+        condition: wire::Condition::Always,
+        searched_counter: None,
+    });
+    simulation.submit_request_as(index, Principal::User { lab: owner, key: get_revoked_key() }, request);
+    simulation.run_for(2 * SECOND)?;
+    let ledger = simulation.get_core(index).expect("the writer runs").ledger();
+    let author = ledger.find_header(&shard, &key).ok().flatten().map(|header| header.author);
+    ensure!(author.is_some_and(|key| key != get_revoked_key()), Authenticity, "a revoked user has deleted a key");
+    Ok(())
 }
 
 fn miss_revocation(simulation: &mut Simulation, roles: Roles, is_restarted: bool) -> CheckResult {
@@ -36,13 +161,7 @@ fn miss_revocation(simulation: &mut Simulation, roles: Roles, is_restarted: bool
     for index in roles.writers.into_iter().filter(|_| is_restarted) {
         simulation.inject_fault(Fault::Crash, index, OUTAGE_DURATION)?;
     }
-    let lab = &simulation.pool.labs[0];
-    let revoked_keys = [(SecretKey::from_seed([1; 32]).public_key(), "eve".into())].into();
-    let ring = KeyRing::build(&lab.list, revoked_keys, &[], &[], std::slice::from_ref(&lab.root_key), false);
-    let ring = ring.ok().flatten().expect("a revocation needs a key ring");
-    let generation = ring.generations()[0].id;
-    let update = MembershipUpdate::KeyRing(lab.root_key.sign(simulation.verifier.pool(), ring).into());
-    simulation.submit_request(roles.replicas[0], Request::PublishMembership(vec![update]));
+    let generation = publish_revocation(simulation, &roles.replicas[..1]);
     simulation.run_for(OUTAGE_DURATION)?;
     // Replication can resume before any gossip arrives.
     simulation.drop_messages_to(&roles.writers, |message| matches!(message, PeerMessage::Gossip(_)));
@@ -63,10 +182,14 @@ fn miss_revocation(simulation: &mut Simulation, roles: Roles, is_restarted: bool
 
 /// Returns whether the value is saved.
 fn put_private_value(simulation: &mut Simulation, generation: Option<GenerationId>) -> CheckResult<bool> {
+    let (owner, action) = (simulation.pool.labs[0].id, create_private_put(simulation, generation));
+    Ok(simulation.run_call(0, owner, action)?.get_saved_write().is_some())
+}
+
+fn create_private_put(simulation: &mut Simulation, generation: Option<GenerationId>) -> Action {
     let mut write = simulation.create_put(create_key(0));
     if let Operation::Put { metadata, .. } = &mut write.operation {
         *metadata = encode(&(ENVELOPE_TAG, 0_u64, None::<Salt>, Some(create_salt(generation, [0; 16]))));
     }
-    let owner = simulation.pool.labs[0].id;
-    Ok(simulation.run_call(0, owner, Action::Write(write))?.get_saved_write().is_some())
+    Action::Write(write)
 }
