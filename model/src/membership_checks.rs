@@ -80,7 +80,9 @@ impl Model for Config {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([AdvanceTime, ReceiveWrite]);
-        actions.extend((0..REPLICA_COUNT).flat_map(|index| [Inform(index), Answer(index), ReceiveAnswer(index)]));
+        actions.extend(
+            (0..REPLICA_COUNT).flat_map(|index| [Inform(index), Answer(index), ReceiveAnswer(index)]),
+        );
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -106,7 +108,10 @@ impl Model for Config {
                 let date = if self.has_mutation(Mutation::DateAnswerByArrival) { now } else { sent_at };
                 next.expiry_times[index] = date + PERIOD;
                 if self.has_mutation(Mutation::ExtendAllAnswers) {
-                    next.expiry_times.iter_mut().filter(|time| now < **time).for_each(|time| *time = date + PERIOD);
+                    next.expiry_times
+                        .iter_mut()
+                        .filter(|time| now < **time)
+                        .for_each(|time| *time = date + PERIOD);
                 }
             }
             Action::ReceiveWrite if self.is_confirmed(state) => _ = next.write_received_at.get_or_insert(now),
@@ -117,9 +122,10 @@ impl Model for Config {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always("the writer signs no write that follows the confirmation", |config, state| {
-                state.write_received_at.is_none_or(|time| !config.may_sign(state, time))
-            }),
+            Property::<Self>::always(
+                "the writer signs no write that follows the confirmation",
+                |config, state| state.write_received_at.is_none_or(|time| !config.may_sign(state, time)),
+            ),
             Property::<Self>::sometimes(COVERAGE_PROPERTY, |config, state| {
                 state.write_received_at.is_some_and(|time| config.may_sign(state, time - 1))
             }),

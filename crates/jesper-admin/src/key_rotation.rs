@@ -1,6 +1,6 @@
 //! Derives a lab's revoked keys and its next key ring from a change to its node list.
 
-use jesper_types::{Generation, KeyRing, NodeList, NodeState, PublicKey};
+use jesper_types::{Generation, KeyRing, MembershipUpdate, NodeList, NodeState, PublicKey, Verifier};
 
 use crate::{AdminError, LabDirectory};
 
@@ -8,6 +8,14 @@ impl LabDirectory {
     /// Adds `generations`, which saved values can use, to the next key ring.
     pub fn recover_generations(&mut self, generations: Vec<Generation>) {
         self.recovered_generations.extend(generations);
+    }
+
+    /// Applies the confirmed `updates` of other labs, whose users the next key ring's grants then follow.
+    pub fn apply_grantee_updates(&mut self, updates: &[MembershipUpdate]) {
+        if let Some(membership) = &mut self.membership {
+            // A lying node can add invalid updates.
+            let _ = membership.apply_confirmed_updates(updates, &Verifier::new(membership.pool_id()));
+        }
     }
 
     /// Returns whether the key ring in `lab.toml` lacks a generation from [`Self::recover_generations`].

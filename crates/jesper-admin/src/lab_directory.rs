@@ -171,8 +171,15 @@ impl LabDirectory {
 
     /// Joins the pool of `config` after checking that `membership`, which starts from `config`, holds
     /// a node list that this lab signed.
-    pub fn join_pool(&mut self, config: &PoolConfig, membership: Membership) -> Result<(), AdminError> {
+    pub fn join_pool(&mut self, config: &PoolConfig, mut membership: Membership) -> Result<(), AdminError> {
         self.check_entry(&membership)?;
+        // A repeated join must not forget revocations, because the grants of its key ring follow the membership.
+        if let Some(known) = self.membership.as_ref().filter(|known| known.pool_id() == config.id) {
+            let mut updates = known.list_missing_updates(&membership.compute_digest());
+            updates.retain(|update| update.get_signing_lab() != Some(self.id()));
+            // An update fails only if it contradicts one in `membership`, which then prevails.
+            let _ = membership.apply_confirmed_updates(&updates, &Verifier::new(config.id));
+        }
         config.save(&self.path.join(POOL_FILE_NAME))?;
         let is_first_join = self.membership.is_none();
         self.set_membership(membership)?;

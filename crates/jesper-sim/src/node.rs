@@ -244,7 +244,7 @@ impl Simulation {
     }
 
     /// As [`Self::submit_request`], from `principal`.
-    pub fn submit_request_as(&mut self, index: usize, principal: Principal, request: Request) {
+    pub fn submit_request_as(&mut self, index: usize, principal: jesper_types::Principal, request: Request) {
         let clocks = self.read_clocks(index);
         // The event loop counts its tokens upwards, and ignores a reply to any other one.
         let token = u64::MAX - self.nodes[index].direct_request_count;

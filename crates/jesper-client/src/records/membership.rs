@@ -12,6 +12,7 @@ use futures::future::{Either, select, select_all};
 use jesper_types::{
     LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, Membership, MembershipUpdate, NamespaceGrant, NodeId, PublicKey,
     QUORUM_SIZE, RecordHeader, RecordSalt, Succession, Timestamp, get_salt_generation, hash_object,
+    measure_lab_updates,
     wire::{Refusal, Request, Response},
 };
 
@@ -116,6 +117,17 @@ impl MembershipResponses {
         keys.iter().copied().find(|key| self.is_majority(count_reports(key), required_count))
     }
 
+    /// Returns the labs whose updates take most of several truncated responses.
+    fn list_largest_labs(&self) -> Vec<LabId> {
+        let truncated = self.0.values().filter(|response| response.is_truncated);
+        let labs = Vec::from_iter(truncated.filter_map(|response| {
+            let byte_counts = measure_lab_updates(&response.updates).into_iter();
+            Some(byte_counts.max_by_key(|(_, byte_count)| *byte_count)?.0)
+        }));
+        let count_reports = |lab: &LabId| labs.iter().filter(|other| *other == lab).count();
+        labs.iter().copied().filter(|lab| count_reports(lab) >= MIN_CONFIRMING_LAB_COUNT).collect()
+    }
+
     fn is_majority(&self, lab_count: usize, required_count: usize) -> bool {
         lab_count >= required_count && 2 * lab_count > self.0.len()
     }
@@ -148,18 +160,27 @@ impl<E: Environment> RecordClient<E> {
         Ok(Arc::unwrap_or_clone(membership))
     }
 
-    /// Repeats the request while truncated responses extend `known`. Also returns the last responses and answers.
+    /// Repeats the request while truncated responses extend `known`, and then without a lab that fills them with updates
+    /// that do not merge. Also returns the last responses and answers.
     pub(super) async fn fetch_updates(
         &self,
         mut known: Arc<Membership>,
         apply_updates: impl Fn(&Membership, &[MembershipUpdate]) -> Arc<Membership>,
     ) -> Result<(Arc<Membership>, MembershipResponses, Vec<(NodeId, NodeOutcome)>)> {
+        let mut skipped_labs = BTreeSet::new();
         loop {
-            let (responses, answers) = self.collect_responses(&known).await?;
+            let (responses, answers) = self.collect_responses(&known, &skipped_labs).await?;
             let (updates, _) = responses.list_confirmed_updates(&known, MIN_CONFIRMING_LAB_COUNT);
             let membership = apply_updates(&known, &updates);
             let truncated_count = responses.0.values().filter(|response| response.is_truncated).count();
-            if truncated_count < MIN_CONFIRMING_LAB_COUNT || membership.generation() == known.generation() {
+            let (has_changed, skipped_count) =
+                (membership.generation() != known.generation(), skipped_labs.len());
+            if !has_changed {
+                skipped_labs.extend(responses.list_largest_labs());
+            }
+            if truncated_count < MIN_CONFIRMING_LAB_COUNT
+                || !has_changed && skipped_labs.len() == skipped_count
+            {
                 return Ok((membership, responses, answers));
             }
             known = membership;
@@ -260,8 +281,11 @@ impl<E: Environment> RecordClient<E> {
     async fn collect_responses(
         &self,
         known: &Membership,
+        skipped_labs: &BTreeSet<LabId>,
     ) -> Result<(MembershipResponses, Vec<(NodeId, NodeOutcome)>)> {
-        let (request, deadline) = (Request::Membership(known.compute_digest()), self.compute_deadline());
+        let mut digest = known.compute_digest();
+        skipped_labs.iter().for_each(|lab| digest.skip_lab(*lab));
+        let (request, deadline) = (Request::Membership(digest), self.compute_deadline());
         let request = &request;
         let call_node = |node: NodeId| {
             Box::pin(async move { (node, self.call_until_admitted(node, request, deadline).await) })

@@ -67,10 +67,22 @@ impl Gossip {
         let mut membership = (*context.membership).clone();
         let (mut result, mut has_changed_nodes) = (Ok(()), false);
         for update in updates {
+            let generation = membership.generation();
+            let signing_lab = update.get_signing_lab().filter(|lab| membership.get_lab(lab).is_some());
+            let record_effect = |gossip: &mut Self, membership: &jesper_types::Membership| {
+                if let Some((sender, lab)) = sender.zip(signing_lab)
+                    && membership.generation() == generation
+                {
+                    gossip.divergent_labs.record_ineffective_update(sender.lab, lab, &update);
+                }
+            };
             let check = match sender {
                 None => membership.check_new_update(&update, &context.verifier),
                 Some(sender) => match membership.identify_undated_update(&update, &context.verifier) {
-                    Some(id) if !self.confirm_update(context, sender.lab, id, &update) => continue,
+                    Some(id) if !self.confirm_update(context, sender.lab, id, &update) => {
+                        record_effect(self, &membership);
+                        continue;
+                    }
                     _ => Ok(()),
                 },
             };
@@ -91,6 +103,7 @@ impl Gossip {
                     result = result.and(Err(error));
                 }
             }
+            record_effect(self, &membership);
         }
         if has_changed_nodes {
             let count_rotations = |membership: &jesper_types::Membership| {
@@ -120,6 +133,7 @@ impl Gossip {
         digest: &MembershipDigest,
     ) -> Vec<MembershipUpdate> {
         let mut updates = context.membership.list_missing_updates(digest);
+        jesper_types::order_updates_for_response(&mut updates);
         updates.truncate(count_fitting_items(&updates, MAX_MEMBERSHIP_RESPONSE_BYTES));
         updates
     }
@@ -127,7 +141,8 @@ impl Gossip {
     /// Asks `from` for the updates that this node lacks, at a limited rate.
     pub(crate) fn request_membership(&mut self, context: &mut Context, from: NodeId) {
         if self.admit_request(from, RequestKind::Membership) {
-            send_message(context, from, GossipMessage::MembershipRequest(self.forwarded.digest.clone()));
+            let digest = self.divergent_labs.restrict_digest(from.lab, &self.forwarded.digest);
+            send_message(context, from, GossipMessage::MembershipRequest(digest));
         }
     }
 

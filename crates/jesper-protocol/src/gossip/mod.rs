@@ -4,6 +4,7 @@
 //! New items are verified and then flooded over a few stable neighbours, and an exchange of checksums repairs what a
 //! flood has missed. A node's traffic depends on the rate of new items, but not on the pool's size.
 
+mod divergent_labs;
 mod evidence;
 mod evidence_set;
 mod evidence_times;
@@ -56,6 +57,7 @@ pub(crate) struct Gossip {
     answer_counts: BTreeMap<LabId, usize>,
     forwarded: ForwardedMembership,
     update_reports: UpdateReports,
+    divergent_labs: divergent_labs::DivergentLabs,
     reservation_recovery: ReservationRecovery,
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
@@ -201,6 +203,7 @@ impl Gossip {
         self.round_started_at = context.now;
         self.sent_requests.clear();
         self.answer_counts.clear();
+        self.divergent_labs.handle_round(self.round);
         context.renew_membership_checks();
         self.pass_evidence_to_lab(context);
         self.send_due_summaries(context);

@@ -621,3 +621,43 @@ fn totals_of_a_refilling_directory_node_only_raise_the_usage() {
         assert_eq!(network.nodes[&node].0.get_usage(&node.lab), expected);
     }
 }
+
+/// Returns a key ring of `lab` with a generation of its own, which revokes a key with a name of `name_bytes`.
+fn sign_key_ring(pool: &GeneratedPool, lab: &GeneratedLab, name_bytes: usize) -> MembershipUpdate {
+    let revoked_keys = [(SecretKey::generate().public_key(), "x".repeat(name_bytes))].into();
+    let ring = KeyRing::build(&lab.list, revoked_keys, &[], &[], std::slice::from_ref(&lab.root_key), true);
+    MembershipUpdate::KeyRing(lab.root_key.sign(&pool.config.id, ring.unwrap().unwrap()).into())
+}
+
+#[test]
+fn padded_key_rings_hide_no_other_labs_revocation() {
+    let mut network = Network::new(&[1; 6]);
+    let pool = network.pool.clone();
+    // The liar's updates are the first ones that a node lists.
+    let first_id = pool.membership.list_all_labs().next().unwrap().id;
+    let (liars, honest_labs): (Vec<_>, Vec<_>) = pool.labs.iter().partition(|lab| lab.id == first_id);
+    let MembershipUpdate::KeyRing(empty_ring) = sign_key_ring(&pool, liars[0], 0) else { unreachable!() };
+    let padding_bytes = MAX_KEY_RING_BYTES - encode(&empty_ring.payload).len();
+    let (late_node, revocation) = (honest_labs[0].get_node(0), sign_key_ring(&pool, honest_labs[1], 3));
+    for (node, (gossip, context)) in &mut network.nodes {
+        let mut updates = Vec::from_iter((0..4).map(|_| sign_key_ring(&pool, liars[0], padding_bytes)));
+        updates.extend((*node != late_node).then(|| revocation.clone()));
+        gossip.publish_membership(context, updates).unwrap();
+        // The flood is lost, as for a node that is down.
+        gossip.handle_tick(context);
+        context.outbox.outputs.clear();
+    }
+    let digest = network.nodes[&late_node].1.membership.compute_digest();
+    let (gossip, context) = &network.nodes[&honest_labs[1].get_node(0)];
+    assert!(gossip.list_missing_updates(context, &digest).first() == Some(&revocation));
+
+    network.run_for(3 * SECOND);
+    let count_revoked_keys =
+        |context: &Context| context.membership.get_lab(&honest_labs[1].id).unwrap().count_revoked_keys();
+    assert_eq!(network.count_nodes(|_, context| count_revoked_keys(context) == 1), 6);
+    // The next request to a peer that has sent the padded rings does not select them again.
+    let (gossip, context) = &network.nodes[&late_node];
+    let digest = context.membership.compute_digest();
+    let is_restricted = |lab: &GeneratedLab| gossip.divergent_labs.restrict_digest(lab.id, &digest) != digest;
+    assert!(pool.labs.iter().any(is_restricted));
+}

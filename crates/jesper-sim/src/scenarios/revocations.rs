@@ -17,8 +17,7 @@ use crate::{
     workload::create_key,
 };
 
-pub(super) const SCENARIOS: &[super::Scenario] =
-    list_scenarios![
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     restart_owner_after_revocation,
     isolate_owner_during_revocation,
     revoke_key_of_writer_with_one_neighbour,
@@ -38,7 +37,11 @@ pub fn isolate_owner_during_revocation(simulation: &mut Simulation, roles: Roles
 
 /// The owner keeps hearing from one replica. A put follows the confirmation, and the partition ends while it waits.
 pub fn revoke_key_of_writer_with_one_neighbour(simulation: &mut Simulation, roles: Roles) -> CheckResult {
-    ensure!(put_private_value(simulation, None)?, Convergence, "a value under the first data keys is refused");
+    ensure!(
+        put_private_value(simulation, None)?,
+        Convergence,
+        "a value under the first data keys is refused"
+    );
     let site = [&roles.writers[..], &roles.replicas[..1]].concat();
     let (inside, outside): (Vec<_>, Vec<_>) = (0..simulation.nodes.len())
         .map(Endpoint::Node)
@@ -134,7 +137,8 @@ fn publish_revocation(simulation: &mut Simulation, indexes: &[usize]) -> Generat
 /// The revoked user deletes the scenario's key at the writer, which must not sign that.
 fn require_revoked_user(simulation: &mut Simulation, roles: &Roles) -> CheckResult {
     let (index, owner, key) = (roles.writers[0], simulation.pool.labs[0].id, create_key(0));
-    let shard = simulation.merge_directories()?.find_shard(&owner, key.as_bytes()).expect("lab 0 has a shard").id;
+    let shard =
+        simulation.merge_directories()?.find_shard(&owner, key.as_bytes()).expect("lab 0 has a shard").id;
     let request = Request::Write(WriteRequest {
         shard,
         key: key.clone(),
@@ -147,7 +151,11 @@ fn require_revoked_user(simulation: &mut Simulation, roles: &Roles) -> CheckResu
     simulation.run_for(2 * SECOND)?;
     let ledger = simulation.get_core(index).expect("the writer runs").ledger();
     let author = ledger.find_header(&shard, &key).ok().flatten().map(|header| header.author);
-    ensure!(author.is_some_and(|key| key != get_revoked_key()), Authenticity, "a revoked user has deleted a key");
+    ensure!(
+        author.is_some_and(|key| key != get_revoked_key()),
+        Authenticity,
+        "a revoked user has deleted a key"
+    );
     Ok(())
 }
 

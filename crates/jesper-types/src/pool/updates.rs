@@ -32,6 +32,13 @@ pub struct MembershipDigest {
     active_level: Level,
 }
 
+impl MembershipDigest {
+    /// Makes this digest select no node list or key ring of `lab`.
+    pub fn skip_lab(&mut self, lab: LabId) {
+        self.labs.entry(lab).or_default().precedence = (u64::MAX, u64::MAX);
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
     #[error(transparent)]
@@ -146,7 +153,7 @@ impl Membership {
     pub fn compute_lab_digest(&self, selected: &LabId) -> MembershipDigest {
         let mut digest = self.compute_digest();
         for lab in self.list_all_labs().filter(|lab| lab.id != *selected) {
-            digest.labs.entry(lab.id).or_default().precedence = (u64::MAX, u64::MAX);
+            digest.skip_lab(lab.id);
         }
         digest
     }

@@ -231,6 +231,8 @@ impl LabSession<'_> {
             return Ok(self.lab.save_list()?);
         }
         let known = self.lab.get_membership()?.clone();
+        let updates = self.create_publisher(&known).fetch_grantee_updates(&known, self.lab.list()).await;
+        self.lab.apply_grantee_updates(&updates);
         let holders = match self.reserve_version().await {
             Ok(version) => {
                 self.lab.save_list_as(version)?;

@@ -14,7 +14,7 @@ use jesper_types::wire::VersionClaim;
 use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate, NodeId, NodeList, Verifier};
 
 use super::membership_lock::MembershipLock;
-use super::revocation::confirm_revocations;
+use super::revocation::{check_grant_recipients, confirm_revocations};
 use crate::exit::ExitCode;
 
 /// One attempt to publish `file`, which is not outdated by the membership `known`.
@@ -152,6 +152,7 @@ async fn survey_file(
     if !is_forced {
         file.check_unrecorded_changes(published)?;
     }
+    check_grant_recipients(publisher, file, &survey.membership).await?;
     if !file.lab.needs_no_reservation(published.get_current_list()) {
         require_lab_count(survey.count_responding_labs(), survey.membership.compute_lab_quorum(), "respond")?;
     }

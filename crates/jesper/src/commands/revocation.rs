@@ -1,11 +1,12 @@
-//! Confirms a published revocation only once no node of the lab can still act on the revoked key.
+//! Confirms a published revocation only once no node of the lab can still act on the revoked key, and keeps
+//! another lab's revoked keys out of grants.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use jesper_admin::LabFile;
 use jesper_client::Publisher;
-use jesper_types::{MEMBERSHIP_CHECK_LEVEL, Membership, NodeId};
+use jesper_types::{MEMBERSHIP_CHECK_LEVEL, Membership, NodeId, Verifier};
 
 use crate::exit::ExitCode;
 
@@ -48,6 +49,25 @@ pub async fn confirm_revocations(
         }
         result => result,
     }
+}
+
+/// Fails if the unpublished key ring of `file` gives a namespace to a key that the other lab no longer lists.
+pub async fn check_grant_recipients(publisher: &Publisher, file: &LabFile, known: &Membership) -> Result<()> {
+    let (Some(ring), Some(lab)) = (&file.key_ring, known.get_lab(&file.lab.compute_lab_id())) else {
+        return Ok(());
+    };
+    if lab.key_rings.iter().any(|published| published == ring) {
+        return Ok(());
+    }
+    let (updates, mut membership) = (publisher.fetch_grantee_updates(known, &file.lab).await, known.clone());
+    // A lying node can add invalid updates.
+    let _ = membership.apply_confirmed_updates(&updates, &Verifier::new(file.pool));
+    ensure!(
+        !ring.has_former_recipient(&file.lab, &membership),
+        "the file grants a namespace to a key that the other lab has revoked, so nothing was published; run `jesper lab publish` in the directory of lab {}, with --offline only after copying a current pool.updates into it",
+        file.lab.name
+    );
+    Ok(())
 }
 
 async fn bind_uninformed_nodes(
