@@ -70,7 +70,10 @@ def test_repeated_revocation_reverts_confirmed_nodes(is_control):
             set_running_nodes(pool, pool.nodes[:2])
             run_without_quorum(pool, original, "user revoke eve")
             set_running_nodes(pool, pool.nodes[:4])
-            run_commands(pool, original, "user revoke eve")
+            # A quorum holds this list. It stays unconfirmed, because the new node and two replicas do not respond.
+            result = run_lab_command(pool, original, "user", "revoke", "eve")
+            is_published = "may still accept the revoked keys: lab-00.new" in result.stderr
+            require(result.returncode == UNAVAILABLE_EXIT_CODE and is_published, describe_result(result))
         start_all_nodes(pool)
         assert_node_fields(pool, "new", state="active")
         assert_node_fields(pool, "n00", weight=150)

@@ -4,6 +4,7 @@ mod driver;
 mod fake_pool;
 mod lying_replicas;
 mod overload;
+mod padded_updates;
 mod pool_window;
 mod prefetch;
 mod proof_files;
