@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use jesper_types::{wire::*, *};
 
-use crate::driver::{create_client, run_operation};
+use crate::driver::{Reaction, create_client, run_operation};
 use crate::fake_pool::FakePool;
 
 fn sign_key_ring(pool: &FakePool, lab: &GeneratedLab, name_bytes: usize) -> MembershipUpdate {
@@ -30,7 +30,7 @@ fn a_client_fetches_the_updates_that_follow_padded_key_rings() {
         (*id, membership)
     }));
     // The nodes truncate as those of level 5 do, in the order of the labs.
-    let react = |node: NodeId, request: &Request| {
+    let react = |node: NodeId, request: &Request| -> Reaction {
         let Request::Membership(digest) = request else { panic!("unexpected {request:?}") };
         let (mut updates, mut byte_count) = (memberships[&node.lab].list_missing_updates(digest), 0);
         updates.retain(|update| {
