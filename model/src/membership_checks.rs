@@ -1,6 +1,7 @@
 //! The confirmation of a revocation that has not reached the owner's writer, against that writer's membership check.
 //!
-//! Replica 0 lies: it confirms the revocation to the command and hides it from the writer. Messages take any time.
+//! One replica lies: it confirms the revocation to the command at once, and always gives the writer a fresh answer
+//! without it. The state therefore has only the four honest ones. Messages take any time.
 //! The clocks measure the steps of time exactly; the code's wait is a tenth longer for their drift.
 
 use clap::ValueEnum;
@@ -10,8 +11,8 @@ use crate::COVERAGE_PROPERTY;
 
 const PERIOD: u8 = 2;
 const MAX_TIME: u8 = 3;
-const REPLICA_COUNT: usize = 5;
-const LIAR: usize = 0;
+const HONEST_REPLICA_COUNT: usize = 4;
+const LIAR_COUNT: usize = 1;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -32,12 +33,12 @@ pub enum Mutation {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct State {
     now: u8,
-    is_informed: [bool; REPLICA_COUNT],
+    is_informed: [bool; HONEST_REPLICA_COUNT],
     /// When enough replicas had confirmed the revocation to the command.
     wait_started_at: Option<u8>,
     /// Per replica, the time of the request whose answer is in transit and lacks the revocation.
-    answers_in_transit: [Option<u8>; REPLICA_COUNT],
-    expiry_times: [u8; REPLICA_COUNT],
+    answers_in_transit: [Option<u8>; HONEST_REPLICA_COUNT],
+    expiry_times: [u8; HONEST_REPLICA_COUNT],
     /// The arrival of the revoked user's write, which follows the confirmation.
     write_received_at: Option<u8>,
 }
@@ -65,7 +66,7 @@ impl Config {
 
     fn may_sign(&self, state: &State, received_at: u8) -> bool {
         let answer_count = state.expiry_times.iter().filter(|time| received_at < **time).count();
-        answer_count >= 3 - usize::from(self.has_mutation(Mutation::AcceptTwoAnswers))
+        answer_count + LIAR_COUNT >= 3 - usize::from(self.has_mutation(Mutation::AcceptTwoAnswers))
     }
 }
 
@@ -81,7 +82,7 @@ impl Model for Config {
         use Action::*;
         actions.extend([AdvanceTime, ReceiveWrite]);
         actions.extend(
-            (0..REPLICA_COUNT).flat_map(|index| [Inform(index), Answer(index), ReceiveAnswer(index)]),
+            (0..HONEST_REPLICA_COUNT).flat_map(|index| [Inform(index), Answer(index), ReceiveAnswer(index)]),
         );
     }
 
@@ -93,14 +94,14 @@ impl Model for Config {
             Action::Inform(index)
                 if state.wait_started_at.is_none()
                     && !state.is_informed[index]
-                    && (index <= LIAR + 1 || state.is_informed[index - 1]) =>
+                    && (index == 0 || state.is_informed[index - 1]) =>
             {
                 next.is_informed[index] = true;
                 let informed_count = next.is_informed.iter().filter(|is_informed| **is_informed).count();
                 let required_count = 4 - usize::from(self.has_mutation(Mutation::InformThreeReplicas));
-                next.wait_started_at = (informed_count >= required_count).then_some(now);
+                next.wait_started_at = (informed_count + LIAR_COUNT >= required_count).then_some(now);
             }
-            Action::Answer(index) if index == LIAR || !state.is_informed[index] => {
+            Action::Answer(index) if !state.is_informed[index] => {
                 next.answers_in_transit[index].get_or_insert(now);
             }
             Action::ReceiveAnswer(index) => {

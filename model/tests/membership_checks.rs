@@ -7,7 +7,6 @@ use jesper_model::membership_checks::{Config, Mutation};
 #[test]
 fn writer_signs_no_write_after_a_confirmed_revocation() {
     let outcome = check_model(Config { mutation: None }, false);
-    println!("{} states", outcome.state_count);
     assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
 }
 

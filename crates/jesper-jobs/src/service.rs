@@ -19,6 +19,7 @@ use crate::{
     attempt::AttemptRunner,
     error::is_out_of_space,
     protocol::ServiceRequest,
+    revocation::run_for_submitters,
     scheduler::Scheduler,
     spool::OutputSpool,
     store::JobStore,
@@ -180,7 +181,9 @@ impl JobService {
                 membership
                     .authorize_permission(principal, Permission::Jobs)
                     .map_err(|error| JobError::Denied(error.to_string()))?;
-                encode(&Box::pin(self.attempts.handle_attempt(attempt)).await?)
+                let (keys, attempt) = ([principal.key()], self.attempts.handle_attempt(attempt));
+                let outcome = run_for_submitters(store.client.records(), &keys, attempt).await;
+                encode(&outcome.ok_or_else(|| JobError::Denied("the caller's key is revoked".into()))??)
             }
             ServiceRequest::ReloadQueue => {
                 self.scheduler.reload_queue();

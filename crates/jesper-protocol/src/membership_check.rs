@@ -112,13 +112,14 @@ impl Context {
     pub fn poll_membership_check(&mut self, descriptor: &Descriptor) -> bool {
         let nodes =
             self.membership_check.poll_replicas(descriptor.replicas.map(|replica| replica.node), self.now);
-        self.send_check_requests(nodes);
-        self.now < self.get_membership_check_expiry(descriptor)
+        let is_current = self.now < self.get_membership_check_expiry(descriptor);
+        self.send_check_requests(nodes, !is_current);
+        is_current
     }
 
     pub fn renew_membership_checks(&mut self) {
         let nodes = self.membership_check.poll_renewals(self.now);
-        self.send_check_requests(nodes);
+        self.send_check_requests(nodes, false);
     }
 
     /// Returns whether this node holds exactly `revision` of the lab of `node`.
@@ -130,7 +131,7 @@ impl Context {
         self.membership.get_lab(&self.me.node.lab).map_or(0, jesper_types::Lab::count_revoked_keys)
     }
 
-    fn send_check_requests(&mut self, nodes: Vec<NodeId>) {
+    fn send_check_requests(&mut self, nodes: Vec<NodeId>, is_urgent: bool) {
         if !self.checks_all_writes() {
             return self.membership_check.unsent_requests.extend(nodes);
         }
@@ -138,10 +139,12 @@ impl Context {
         let Some(revision) = lab.map(jesper_types::Lab::compute_revision) else { return };
         let id = self.now.wrapping_add(self.membership_check.id_offset);
         for node in nodes {
-            self.send_message(
-                node,
-                PeerMessage::MembershipCheck(MembershipCheckMessage::Request { id, revision }),
-            );
+            let request = PeerMessage::MembershipCheck(MembershipCheckMessage::Request { id, revision });
+            if is_urgent {
+                self.send_message(node, request)
+            } else {
+                self.send_with_next_batch(node, request)
+            }
         }
     }
 }

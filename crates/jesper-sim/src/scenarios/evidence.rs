@@ -181,7 +181,10 @@ pub fn hide_write_after_fork_of_unreached_term(
     simulation.run_for(SECOND)?;
     simulation.nodes[replicas[4]].liar = Some(Liar::new_stale());
     simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[4]]);
-    simulation.drop_messages_to(&replicas, |message| !carries_commits(message));
+    // A write needs its membership check, which says nothing about the shard.
+    simulation.drop_messages_to(&replicas, |message| {
+        !carries_commits(message) && !matches!(message, jesper_protocol::PeerMessage::MembershipCheck(_))
+    });
     simulation.require_put()?;
     simulation.nodes[replicas[4]].liar = None;
     simulation.inject_fault(Fault::EmptyDisk, writers[0], MILLISECOND)?;

@@ -146,6 +146,14 @@ impl Context {
         }
     }
 
+    /// Sends `message` with the batch that waits for `to`, if there is one, so that it does not release that early.
+    pub fn send_with_next_batch(&mut self, to: NodeId, message: PeerMessage) {
+        match self.outbox.deferred.batches.get_mut(&to) {
+            Some(batch) => batch.messages.push(message),
+            None => self.send_message(to, message),
+        }
+    }
+
     /// Returns when a commit leaves for the `deferred` replicas, because its certificate takes longer than is usual.
     fn compute_overdue_time(&self, descriptor: &Descriptor, deferred: [bool; REPLICA_COUNT]) -> Timestamp {
         let required = descriptor.replicas.iter().zip(deferred).filter(|(_, is_deferred)| !is_deferred);
