@@ -9,7 +9,9 @@
 //! [`leases`] checks that a forced seal outlasts the leases of retired replicas.
 //! [`membership_checks`] checks that a confirmed revocation binds a writer that has missed it.
 //! [`lab_lists`] compares two ways to order the changes of a lab's list.
+//! [`pool_decisions`] checks the order of the sponsors' decisions, and [`erasures`] the end of a removed lab's period.
 
+pub mod erasures;
 pub mod forced_seals;
 pub mod full_replicas;
 pub mod lab_lists;
@@ -18,6 +20,7 @@ pub mod leases;
 pub mod membership_checks;
 pub mod old_disks;
 pub mod overdue_writers;
+pub mod pool_decisions;
 pub mod possible_loss;
 pub mod two_liars;
 
