@@ -26,6 +26,9 @@ The choice is forced: if a writer and three replicas can save a write, a confirm
   arrival instead: a request that follows the write covers it, however late the answer is.
 - A voluntary seal needs the check too, and the command lists the shards again after its wait. Otherwise a shard could move to replicas that the command did not inform.
 - A node's own queued write is refused once, if a revocation arrives while it waits. The job that sent it then checks its submitter before it repeats the write.
+- A renewal leaves with a replica's deferred batch, so that it causes no further sync. That was the first guess for a failure of `defer_commits_to_spare_replicas`, and wrong.
+  The new messages had only changed the seed's first latency sample, to 66.4 ms. The selection of deferred replicas put a boundary 15 ms above it, in the middle of the
+  later samples of 80.9 to 81.7 ms, and kept changing. It now also avoids the recent latency.
 - The period of 5 s balances the command's wait against the renewals. Other values were not measured.
 
 ## Cost

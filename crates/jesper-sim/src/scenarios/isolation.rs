@@ -147,6 +147,14 @@ pub fn exhaust_gossip_requests(simulation: &mut Simulation, Roles { writers, .. 
             simulation.heal_network();
             let destinations = Vec::from_iter(liars.iter().copied().map(Endpoint::Node));
             simulation.block_links(&[Endpoint::Node(target)], &destinations);
+            // A membership check would also deliver the revocation, which gossip must do alone.
+            simulation.network.diversion = Some(Box::new(move |packet| {
+                packet.source == Endpoint::Node(target)
+                    && matches!(
+                        packet.payload,
+                        crate::network::Payload::Peer(PeerMessage::MembershipCheck(_))
+                    )
+            }));
         }
         liars.iter().for_each(|liar| simulation.send_peer_message(*liar, target, message.clone()));
         simulation.run_for(4 * MILLISECOND)?;
@@ -154,6 +162,7 @@ pub fn exhaust_gossip_requests(simulation: &mut Simulation, Roles { writers, .. 
     let (core, user) =
         (simulation.get_core(target).expect("the node runs"), simulation.pool.labs[0].get_user());
     let is_revoked = core.membership().authenticate(user.lab(), user.key()).is_err();
+    simulation.network.diversion = None;
     ensure!(is_revoked, Isolation, "Node({target}) accepts a revoked key 20 s after the partition ended");
     simulation.check_isolated_nodes(LYING_LAB)
 }

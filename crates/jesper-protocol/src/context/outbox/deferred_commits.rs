@@ -175,7 +175,15 @@ fn select_slowest_replicas(
 ) -> [bool; REPLICA_COUNT] {
     let quorum_latency = compute_quorum_latency(latencies);
     // The boundaries avoid `quorum_latency`, around which most samples lie.
-    let offset = LATENCY_STEP / 4 + LATENCY_STEP - quorum_latency % LATENCY_STEP;
+    let mut offset = LATENCY_STEP / 4 + LATENCY_STEP - quorum_latency % LATENCY_STEP;
+    // One early sample can put that minimum far below the present ones, whose jitter must not cross a boundary either.
+    let mut recent_latencies = latencies.map(|latency| latency.map_or(0, |latency| latency.recent));
+    recent_latencies.sort_unstable();
+    if (recent_latencies[REQUIRED_REPLICA_COUNT - 1] + offset + LATENCY_STEP / 8) % LATENCY_STEP
+        < LATENCY_STEP / 4
+    {
+        offset += LATENCY_STEP / 2;
+    }
     let count_steps = |latency: ReceiptLatency| (latency.recent + offset) / LATENCY_STEP;
     let is_distant = quorum_latency >= LATENCY_STEP;
     // Each further commit would otherwise wait for its hedge, until the stall ends.
