@@ -3,6 +3,7 @@
 mod lock;
 mod proposal;
 mod reservation;
+mod revocation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
