@@ -72,6 +72,8 @@ pub enum Rule {
     VerifyInvitation,
     HonorVersionReservation,
     RequireUpdateReports,
+    VerifyProposalVotes,
+    ApproveErasure,
     RecoverReservations,
     WorkShares,
     ReserveGossipRequests,
