@@ -5,5 +5,5 @@
   The replica kept its incarnation, so all nodes waited for a base that none had.
 - **Fix:** a member applies the same check to the seal's certificate when it learns of the succession. It then takes a new incarnation, which permits a forced seal.
 - **Cost:** five replicas whose backups lack only the split itself now need a forced seal. In the simulator they used to recover without one.
-- **Remaining:** the finding is in memory until the successor's first message. A crash in between can lose it. A backup that precedes the node's copy of the parent is not detected in this way.
+- **Remaining:** [a restart could lose the finding](restored-replicas-forget-rollback-proof.md), which is fixed. A backup that precedes the node's copy of the parent is not detected in this way.
 - **Tests:** `test_restored_pool_stuck_after_split`, and the scenario `restore_replicas_from_before_split`.

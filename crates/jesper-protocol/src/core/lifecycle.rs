@@ -255,7 +255,7 @@ impl Core {
             is_forced = succession.is_forced(),
             "a shard is sealed"
         );
-        let writer_term = parent.get_writer_term();
+        let mut writer_term = parent.get_writer_term();
         if writer_term.is_some() {
             context.counters.certified_seals += 1;
             let mut nodes = parent.list_peers(context);
@@ -273,6 +273,12 @@ impl Core {
         }
         parent.compare_head(context, &mut self.gossip, succession.certificate.head());
         parent.detect_lost_receipted_head(context, &succession.certificate.certified);
+        // No successor can repeat this proof, so the new incarnation must precede them in the log.
+        if parent.recovery.take_rollback_proof() {
+            self.take_new_incarnation(0);
+            writer_term = None;
+        }
+        let context = &mut self.context;
         parent.settle_seal(context, succession);
         parent.erase_values_at_seal(context, succession);
         parent.pass_on_ancestor_state(context, succession);

@@ -23,6 +23,7 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     run_two_copies_of_writer,
     restart_whole_pool,
     restore_replicas_from_before_split,
+    restart_restored_replicas_after_they_learn_of_split,
     fill_replica_disks,
     fill_all_disks_under_load,
     lose_all_owner_disks,
@@ -202,7 +203,39 @@ fn lose_receipted_write(
 }
 
 /// Only the seal's certificate shows that the replicas' disks are old, because every other node has restarted.
-pub fn restore_replicas_from_before_split(
+pub fn restore_replicas_from_before_split(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    split_and_restore_replicas(simulation, roles)?;
+    simulation.require_forced_seal()
+}
+
+/// The replicas apply the split, which removes their parent's log, and restart before any message of a successor.
+pub fn restart_restored_replicas_after_they_learn_of_split(
+    simulation: &mut Simulation,
+    roles: Roles,
+) -> CheckResult {
+    let replicas = roles.replicas;
+    split_and_restore_replicas(simulation, roles)?;
+    let parent = simulation
+        .membership
+        .list_first_descriptors()
+        .find(|first| first.owner == simulation.pool.labs[0].id);
+    let parent_id = parent.expect("lab 0 is a founder").compute_id();
+    simulation.network.filter = Some(Box::new(
+        move |packet| matches!(packet.payload, Payload::Peer(PeerMessage::Shard(id, _)) if id != parent_id),
+    ));
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        let has_parent = |index| {
+            simulation.get_core(index).is_none_or(|core| core.ledger().get_shard(&parent_id).is_some())
+        };
+        Ok(replicas.into_iter().any(has_parent).then_some("a replica has not applied the split"))
+    })?;
+    simulation.run_for(SECOND)?;
+    replicas.into_iter().try_for_each(|index| simulation.restart_immediately(index))?;
+    simulation.heal_network();
+    simulation.require_forced_seal()
+}
+
+fn split_and_restore_replicas(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
@@ -214,5 +247,5 @@ pub fn restore_replicas_from_before_split(
     for index in (0..simulation.nodes.len()).filter(|index| !replicas.contains(index)) {
         simulation.restart_immediately(index)?;
     }
-    simulation.require_forced_seal()
+    Ok(())
 }

@@ -97,8 +97,7 @@ impl Recovery {
         ledger.delete_metadata(&get_early_promise_key(id));
     }
 
-    /// Makes `shard` repeat only the checks that its `parent` has not finished. It keeps the parent's proof of a
-    /// rollback, which its own reports cannot repeat: a base has no receipts.
+    /// Makes `shard` repeat only the checks that its `parent` has not finished.
     pub fn inherit_checks(&mut self, ledger: &mut Ledger, shard: &Shard, parent: &Self) {
         let creation = shard.creation.as_deref();
         let is_new_shard = creation.is_some_and(|succession| parent.precedes_certificate(succession));
@@ -113,7 +112,6 @@ impl Recovery {
         }
         self.first_reports.take_if(|_| !parent.is_catching_up());
         self.has_lacked_lease = parent.has_lacked_lease;
-        self.has_rollback_proof = parent.has_rollback_proof;
     }
 
     /// `get_log` runs only for a replica that has a lease and has not passed its checks.
