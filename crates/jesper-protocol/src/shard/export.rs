@@ -237,13 +237,13 @@ impl LocalShard {
         self.send_message(context, from, ShardMessage::Fetched { id: request.id, reply });
     }
 
-    /// Returns whether a stalled writer cannot read an uncertified commit, of which it may hold the only copy.
+    /// Returns whether a stalled writer has a corrupt uncertified commit, of which it may hold the only copy.
     pub(super) fn has_unrepairable_tail(&self, context: &Context) -> bool {
         self.role.as_writer().is_some_and(|writer| writer.is_stalled(context))
             && self
                 .get_log(context)
                 .list_tail_heads()
-                .any(|head| self.get_log(context).read_tail_commit(head).is_none())
+                .any(|head| context.ledger.is_commit_corrupt(&self.shard.id, head.counter.sequence))
     }
 }
 

@@ -11,7 +11,7 @@ use super::release::{Release, ReleaseWork};
 use super::shard::{StoredBody, TailCommit};
 use super::stage::{CommitOrigin, PerMutation, Predecessor, SkipRule, run_all_steps};
 use super::{ExpiryWalks, Ledger, StagedCommit, StoredRecord};
-use crate::CommitError;
+use crate::{CommitError, ReadError, StoreError};
 
 /// The tree nodes that one mutation of a large commit copies.
 const TREE_PATH_BYTES: usize = 768;
@@ -139,21 +139,32 @@ impl Ledger {
         self.unlogged_settles.insert(*shard_id);
     }
 
-    /// Rebuilds a tail commit from the log. Returns `None` outside the tail or if a value is corrupt.
+    /// Rebuilds a tail commit from the log. Returns `None` outside the tail or if a read fails.
     pub fn read_commit(&self, shard_id: &ShardId, sequence: u64) -> Option<Arc<Commit>> {
-        let commit = self.get_shard(shard_id)?.get_tail_commit(sequence)?;
+        self.rebuild_commit(shard_id, self.get_shard(shard_id)?.get_tail_commit(sequence)?).ok()
+    }
+
+    /// Returns whether [`Self::read_commit`] fails for a tail commit by confirmed damage, and not by an error that may end.
+    pub fn is_commit_corrupt(&self, shard_id: &ShardId, sequence: u64) -> bool {
+        let commit = self.get_shard(shard_id).and_then(|shard| shard.get_tail_commit(sequence));
+        commit.and_then(|commit| self.rebuild_commit(shard_id, commit).err()).is_some_and(|error| {
+            !matches!(error, ReadError::Store(StoreError::Io(_) | StoreError::Deferred { .. }))
+        })
+    }
+
+    fn rebuild_commit(&self, shard_id: &ShardId, commit: &TailCommit) -> Result<Arc<Commit>, ReadError> {
         let body = match &commit.body {
             StoredBody::Control(body) => CommitBody::clone(body),
             StoredBody::Write(stored) => {
-                let mutations = (0..).zip(self.load_records(&commit.records).ok()?);
+                let mutations = (0..).zip(self.load_records(&commit.records)?);
                 let mutations = mutations.map(|(index, record)| match stored.get(&index) {
-                    Some(mutation) => Some(mutation.clone()),
+                    Some(mutation) => Ok(mutation.clone()),
                     None => self.rebuild_put(shard_id, record),
                 });
-                CommitBody::Write(mutations.collect::<Option<_>>()?)
+                CommitBody::Write(mutations.collect::<Result<_, _>>()?)
             }
         };
-        Some(Arc::new(Commit { head: commit.head.clone(), body }))
+        Ok(Arc::new(Commit { head: commit.head.clone(), body }))
     }
 
     pub(super) fn apply_truncation(&mut self, shard_id: &ShardId, next_sequence: u64) {
@@ -187,10 +198,10 @@ impl Ledger {
         shard.settled = Some(certified);
     }
 
-    fn rebuild_put(&self, shard_id: &ShardId, record: StoredRecord) -> Option<Mutation> {
-        let value = self.read_retained_value(shard_id, &record).ok()?;
+    fn rebuild_put(&self, shard_id: &ShardId, record: StoredRecord) -> Result<Mutation, ReadError> {
+        let value = self.read_retained_value(shard_id, &record)?;
         let RecordHeader { key, metadata, author, request_id, .. } = record.header;
-        Some(Mutation { key, operation: Operation::Put { value, metadata }, author, request_id })
+        Ok(Mutation { key, operation: Operation::Put { value, metadata }, author, request_id })
     }
 }
 

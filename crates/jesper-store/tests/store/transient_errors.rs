@@ -260,3 +260,18 @@ fn errors_during_an_import_replace_no_held_value_by_a_lost_one() {
         assert_eq!(node.read_latest_value(&shard_id, "key"), Some(value.clone()));
     });
 }
+
+#[test]
+fn only_damage_makes_a_tail_commit_corrupt() {
+    let ((mut original, shard_id), value) = (TestNode::with_shard(true), generate_value(0, VALUE_BYTES));
+    let sequence =
+        original.append(&shard_id, vec![create_put("key", value.clone())]).unwrap().head.counter.sequence;
+    original.flush();
+    check_each_burst(&original.disk, |disk, start_failures| {
+        let node = disk.open_node().unwrap();
+        start_failures();
+        assert!(!node.ledger.is_commit_corrupt(&shard_id, sequence));
+    });
+    assert!(original.disk.overwrite_bytes(&value, 100));
+    assert!(original.ledger.is_commit_corrupt(&shard_id, sequence));
+}
