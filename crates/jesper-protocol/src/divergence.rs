@@ -16,7 +16,7 @@ use jesper_types::{
     *,
 };
 
-use crate::{SECOND, context::Context, message::PeerMessage};
+use crate::{SECOND, context::Context, message::PeerMessage, unlogged_heads::HeadSource};
 
 const METADATA_PREFIX: &[u8] = b"divergence/";
 const ANNOUNCEMENT_INTERVAL: u64 = 10 * SECOND;
@@ -83,6 +83,10 @@ impl Context {
             || parent.verify_succession(other, &self.membership, &self.verifier).is_err()
         {
             return;
+        }
+        // No other message brings a head of the other side, whose later shards this node never accepts.
+        for head in [other.certificate.head(), &other.certificate.certified.head] {
+            self.keep_head(head, HeadSource::Direct(parent.descriptor.owner));
         }
         if known.get_precedence(&parent) > other.get_precedence(&parent) {
             self.send_to_members(&other.seal.successors, &known);

@@ -22,6 +22,7 @@ use crate::{
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     find_second_seal_after_partition,
+    fork_term_with_second_seal,
     reuse_witnesses_in_second_seal,
     restart_one_side_of_diverged_heads,
 ];
@@ -34,7 +35,7 @@ pub fn find_second_seal_after_partition(
     let members = [&writers[..], &replicas].concat();
     let outsider =
         (0..simulation.nodes.len()).find(|index| !members.contains(index)).expect("the pool has 7 labs");
-    let second_seal = sign_forced_seal(simulation, 1000);
+    let second_seal = sign_forced_seal(simulation, build_term_start(1000));
     simulation.send_peer_message(writers[0], outsider, PeerMessage::Lineage(vec![second_seal]));
     simulation.drop_messages_to(&members, |_| true);
     simulation.run_for(SECOND / 10)?;
@@ -55,6 +56,20 @@ pub fn find_second_seal_after_partition(
     require_refusals(simulation)
 }
 
+/// Both branches of a fork end in a seal, so only the second seal carries a head of the other branch to the members.
+pub fn fork_term_with_second_seal(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.nodes[writers[0]].has_lied = true;
+    let counter = simulation.list_targets().swap_remove(0).last_head.counter;
+    let second_seal = sign_forced_seal(simulation, counter);
+    split_first_shard(simulation, writers[0])?;
+    simulation.run_for(5 * SECOND)?;
+    simulation.send_peer_message(writers[0], replicas[0], PeerMessage::Lineage(vec![second_seal]));
+    simulation.check_fork_evidence(counter.term)
+}
+
 /// The owner signs a forced seal again in a later term, with the same witnesses. That must not supersede the first.
 pub fn reuse_witnesses_in_second_seal(
     simulation: &mut Simulation,
@@ -62,7 +77,8 @@ pub fn reuse_witnesses_in_second_seal(
 ) -> CheckResult {
     // The seals carry the writer's forged receipt, for which it would rightly take a new incarnation.
     simulation.nodes[writers[0]].has_lied = true;
-    let [first_seal, second_seal] = [1000, 2000].map(|term_number| sign_forced_seal(simulation, term_number));
+    let [first_seal, second_seal] =
+        [1000, 2000].map(|term_number| sign_forced_seal(simulation, build_term_start(term_number)));
     let nodes = Vec::from_iter(0..simulation.nodes.len());
     for &index in nodes.iter().filter(|index| **index != writers[0]) {
         let seal = if replicas.contains(&index) { &second_seal } else { &first_seal };
@@ -114,15 +130,18 @@ fn require_refusals(simulation: &mut Simulation) -> CheckResult {
     Ok(())
 }
 
+fn build_term_start(number: u64) -> Counter {
+    Counter { term: Term { number, nonce: 0 }, sequence: 0 }
+}
+
 /// Returns a valid forced seal of lab 0's first shard, as if all its replicas had lost their disks.
-fn sign_forced_seal(simulation: &mut Simulation, term_number: u64) -> Arc<Succession> {
+fn sign_forced_seal(simulation: &mut Simulation, counter: Counter) -> Arc<Succession> {
     let last_head = simulation.list_targets().swap_remove(0).last_head.payload;
     let (keys, pool_id) = (&simulation.pool, simulation.verifier.pool());
     let parent = &keys.membership.get_lab(&keys.labs[0].id).expect("lab 0 is a founder").first_descriptor;
     let replicas = parent.replicas.map(|replica| Member { incarnation: 1, ..replica });
     let incarnations =
         replicas.map(|member| keys.get_node_key(&member.node).sign(pool_id, Incarnation { member }));
-    let counter = Counter { term: Term { number: term_number, nonce: 0 }, sequence: 0 };
     let origin = Some(Origin { parent: last_head.shard, counter, tree_root: [0; 32] });
     let seal = Seal {
         successors: vec![Descriptor { replicas, origin, ..parent.clone() }],
