@@ -46,16 +46,17 @@ def test_revoked_user_job_keeps_writing(is_control):
 
 
 def test_revoked_user_job_keeps_running(is_control):
-    """A rotation revokes the submitter's key, whose job saves no files. With --control it is cancelled."""
+    """A rotation revokes the submitter's key, whose job saves no files. With --control it is cancelled instead."""
     with Pool("--labs=6", "--nodes-per-lab=1", "--allow-native", timeout="60s") as pool:
         pool.start_all()
         add_users(pool)
         submission = ["job", "submit", "--name=job", "--verify=none", "--wrap=sleep 3000"]
         pool.run_checked(*submission, config=pool.root / "alice/client.toml")
         require_within(lambda: count_running_tasks(pool) == 1, 120, "the task's start")
-        pool.run_checked("user", "rotate", "alice", "--lab-dir", pool.get_lab_directory())
         if is_control:
             pool.run_checked("job", "cancel", "job")
+        else:
+            pool.run_checked("user", "rotate", "alice", "--lab-dir", pool.get_lab_directory())
         assert wait_for_job(pool, "job", 90)["state"] == ("cancelled" if is_control else "failed")
 
 
