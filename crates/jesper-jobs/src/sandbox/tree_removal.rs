@@ -61,7 +61,7 @@ mod tests {
             let child = directory.open_dir(&name).unwrap();
             directory.create_dir("closed").unwrap();
             directory
-                .set_permissions("closed", Permissions::from_std(fs::Permissions::from_mode(0)))
+                .set_permissions("closed", Permissions::from_std(fs::Permissions::from_mode(0o000)))
                 .unwrap();
             directory = child;
         }
