@@ -1,6 +1,13 @@
 """Causes and accepts a possible loss."""
 
+import shutil
+
 from .support import require_within, wait_until
+
+
+def delete_watermarks(pool, lab="lab-00"):
+    for directory in (pool.directory / lab / "state").glob("watermarks-*"):
+        shutil.rmtree(directory)
 
 
 def erase_disks_and_accept_loss(pool, lost_nodes):

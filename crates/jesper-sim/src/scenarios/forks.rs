@@ -1,7 +1,10 @@
 //! Scenarios with a lying owner.
 
-use jesper_protocol::{PeerMessage, ShardMessage};
+use std::sync::Arc;
+
+use jesper_protocol::{PeerMessage, ShardMessage, message::CertificateNotice};
 use jesper_types::wire::{Request, ResumePolicy};
+use jesper_types::{Member, Receipt, ReceiptPayload, WRITER_INDEX};
 
 use super::Roles;
 use crate::{
@@ -24,6 +27,50 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     resume_on_restarted_node,
     start_term_without_promises,
 ];
+
+pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] = list_scenarios![resume_two_settled_branches];
+
+/// With an accomplice, both branches get a certificate and settle. The replicas of the abandoned one must rejoin.
+pub fn resume_two_settled_branches(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let writer = writers[0];
+    [writer, replicas[2]].into_iter().for_each(|index| simulation.nodes[index].has_lied = true);
+    simulation.connect_only(&[writer, replicas[0], replicas[1], replicas[2]]);
+    simulation.require_put()?;
+    let target = select_target(simulation, replicas[3]);
+    simulation.fork_next_commit(&target, &[replicas[4]]);
+    simulation.run_for(SECOND)?;
+    let head = select_target(simulation, replicas[3]).last_head;
+    let descriptor =
+        &simulation.pool.membership.get_lab(&head.signer.node.lab).expect("it is a founder").first_descriptor;
+    let replica_members = (0..).zip(descriptor.replicas);
+    let signers =
+        replica_members.filter(|(_, member)| replicas[2..].contains(&simulation.node_indexes[&member.node]));
+    let sign_receipt = |(member_index, member): (u8, Member)| {
+        let payload = ReceiptPayload { head_hash: head.compute_hash(), member };
+        let signed = simulation.pool.get_node_key(&member.node).sign(simulation.verifier.pool(), payload);
+        Receipt { member_index, signature: signed.signature }
+    };
+    let receipts = signers.chain([(WRITER_INDEX, head.signer)]).map(sign_receipt).collect();
+    let notice = CertificateNotice { counter: head.counter, receipts: Arc::new(receipts) };
+    simulation.heal_network();
+    simulation.network.filter = Some(Box::new(move |packet| {
+        [replicas[3], replicas[4]].map(Endpoint::Node).contains(&packet.source)
+            || [replicas[3], replicas[4]].map(Endpoint::Node).contains(&packet.destination)
+                && !matches!(
+                    packet.payload,
+                    Payload::Peer(PeerMessage::Shard(_, ShardMessage::Certificate(_)))
+                )
+    }));
+    for index in [replicas[3], replicas[4]] {
+        let message = PeerMessage::Shard(head.shard, ShardMessage::Certificate(notice.clone()));
+        simulation.send_peer_message(writer, index, message);
+    }
+    simulation.run_for(15 * SECOND)?;
+    detect_and_resume(simulation)
+}
 
 /// One replica gets a longer branch than the saved one. Neither its length nor its counter may win.
 pub fn fork_saved_commit(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {

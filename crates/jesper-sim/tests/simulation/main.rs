@@ -53,7 +53,7 @@ fn scenarios_violate_no_property() {
 fn scenarios_of_open_bugs_fail() {
     for scenario in &*OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
-            "replace_lying_learner" => Property::Convergence,
+            "replace_lying_learner" | "resume_two_settled_branches" => Property::Convergence,
             name => panic!("{name} has no expected violation"),
         };
         let mut violations = (0..SEED_COUNT).filter_map(|seed| scenario.run(seed, Options::default()).err());
