@@ -6,6 +6,5 @@ A model acting as tester found it. Two different certificates were published dur
 - **Fix:** an admission is sent only after a quorum of labs has responded without another one, and succeeds only if a quorum accepts it.
 - **Cost:** one more round trip. Without a quorum, which counts admitted labs whose nodes have not started, it needs `pool publish --force`.
 - **Rejected:** letting nodes select one certificate, because the other one's shard can hold saved writes.
-- **Remaining, by reading:** two different certificates that are published with `--force` during opposite outages still split the
-  nodes. The lab must then be removed and created again under another name.
+- **Later:** [forced admissions](forced-admissions-split-membership.md) still split the nodes in 0.5.0.
 - **Test:** `test_two_admissions_split_membership`.

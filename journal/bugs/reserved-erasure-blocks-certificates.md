@@ -1,0 +1,8 @@
+# The reservation of an erasure period blocked later certificates
+
+A model that tested 0.5.0 found it. One lab reserved the next version for such a certificate, whose publication did not end the reservation.
+
+- **Cause:** activations and the periods of removed labs do not raise the number of certificates.
+- **Fix:** they get no reservation, at either level.
+- **Cost:** none.
+- **Tests:** the scenario `remove_lab_after_extension`, `level_5_erasure_period_gets_no_reservation`.
