@@ -4,8 +4,6 @@ import signal
 import struct
 import tomllib
 
-from .support import require_within
-
 LIMIT_NAMES = [
     "split_record_count",
     "split_byte_count",
@@ -58,9 +56,3 @@ def set_running_nodes(pool, nodes):
     pool.stop_nodes([node for node in pool.processes if node not in nodes])
     pool.start_nodes([node for node in nodes if node not in pool.processes])
     pool.wait_until_listening(nodes)
-
-
-def wait_until_saved(pool, nodes, marker):
-    """Waits until the `pool.updates` of each of `nodes` holds the bytes `marker`."""
-    paths = [pool.get_node_directory(node) / "pool.updates" for node in nodes]
-    require_within(lambda: all(path.exists() and marker in path.read_bytes() for path in paths), 120, f"{marker}")
