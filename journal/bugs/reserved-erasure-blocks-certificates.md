@@ -5,4 +5,4 @@ A model that tested 0.5.0 found it. One lab reserved the next version for such a
 - **Cause:** activations and the periods of removed labs do not raise the number of certificates.
 - **Fix:** they get no reservation, at either level.
 - **Cost:** none.
-- **Tests:** the scenario `remove_lab_after_extension`, `level_5_erasure_period_gets_no_reservation`.
+- **Tests:** the scenarios `remove_lab_after_extension` and, for level 5, `reserve_unordered_decisions`.

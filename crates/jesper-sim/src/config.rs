@@ -29,6 +29,7 @@ pub enum Threat {
 #[derive(Clone, Debug)]
 pub struct Config {
     pub seed: u64,
+    pub founding_level: jesper_types::Level,
     /// The number of nodes in each lab.
     pub node_counts: Vec<usize>,
     /// The first `owner_count` labs own the workload's records.
@@ -77,6 +78,7 @@ impl Config {
     pub fn new_fault_free(seed: u64) -> Self {
         Self {
             seed,
+            founding_level: jesper_types::RELEASE_LEVEL,
             node_counts: vec![3, 1, 1, 1, 1, 1, 1],
             owner_count: 1,
             key_count: 4,

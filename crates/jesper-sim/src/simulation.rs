@@ -73,7 +73,7 @@ impl Simulation {
         let site_count = config.site_count.filter(|_| config.has_declared_sites).unwrap_or(0);
         let site_indexes = Vec::from_iter((0..site_count).cycle().take(config.node_counts.len()));
         let labs = (0..config.node_counts.len()).map(|index| generate_lab(&config, index)).collect();
-        let pool = GeneratedPool::from_labs(labs, &site_indexes, settings);
+        let pool = GeneratedPool::from_labs(labs, &site_indexes, settings).at_level(config.founding_level);
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(config.seed),
             scheduler: Scheduler::new(),

@@ -69,7 +69,7 @@ pub enum ObjectError {
         #[source]
         cause: Option<Box<Error>>,
     },
-    #[error("{} is in a private namespace whose key this client does not have; use a key of its owner whose scope includes the namespace, or ask the owner to run `jesper namespace grant`", format_key(.0))]
+    #[error("{} is in a private namespace whose key this client does not have; use a key of its owner whose scope includes the namespace, or ask the owner to run `jesper namespace grant`; if the owner's admin gets this too, `jesper lab publish` restores the key", format_key(.0))]
     NoDataKey(Key),
     /// The purge has taken effect. [`super::Client::finish_purge`] or another purge removes the remaining chunks.
     #[error(

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jesper_protocol::{PeerMessage, gossip::GossipMessage};
 use jesper_types::{
-    wire::{LockAction, ProposalStep, Request, Response},
+    wire::{LockAction, ProposalStep, Request, Response, VersionClaim},
     *,
 };
 use rand::{Rng, seq::SliceRandom};
@@ -11,18 +12,30 @@ use rand::{Rng, seq::SliceRandom};
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
+    config::Config,
     faults::Fault,
+    network::{Endpoint, Packet, Payload},
     scheduler::SECOND,
     simulation::Simulation,
 };
 
-pub(super) const SCENARIOS: &[super::Scenario] =
-    list_scenarios![publish_competing_removals, publish_competing_amendments, publish_observed_proposal];
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    publish_competing_removals,
+    publish_competing_amendments,
+    publish_observed_proposal,
+    reserve_unordered_decisions after found_at_level_5,
+    spread_certificate_after_activation after found_at_level_5
+];
 
 /// It signs every vote and confirmation.
 const LYING_LAB_INDEX: usize = 4;
 
 type Votes = BTreeMap<NodeId, Signature>;
+
+fn found_at_level_5(config: &mut Config) {
+    config.founding_level = 5;
+    config.node_counts.resize(8, 1);
+}
 
 /// Only one of two labs may leave a pool of seven.
 pub fn publish_competing_removals(simulation: &mut Simulation, _: Roles) -> CheckResult {
@@ -89,17 +102,9 @@ fn publish_competing_decisions(simulation: &mut Simulation, decisions: [Decision
     for sponsored in proposals {
         let confirmation =
             simulation.membership.sign_confirmation(&sponsored.proposal, lab.get_node(0), &lab.node_keys[0]);
-        let mut certificate = SponsorCertificate::new(sponsored.proposal.decision.clone());
-        simulation
-            .pool
-            .labs
-            .iter()
-            .for_each(|lab| certificate.add_signature(&simulation.pool.config.id, lab.id, &lab.root_key));
+        updates.push(sign_level_5_certificate(simulation, sponsored.proposal.decision.clone()));
         let confirmed = ConfirmedProposal { sponsored, confirmations: vec![confirmation; 2] };
-        updates.extend([
-            MembershipUpdate::Certificate(certificate.into()),
-            MembershipUpdate::ConfirmedProposal(confirmed.into()),
-        ]);
+        updates.push(MembershipUpdate::ConfirmedProposal(confirmed.into()));
     }
     for &index in &indexes {
         updates.shuffle(&mut simulation.rng);
@@ -110,13 +115,80 @@ fn publish_competing_decisions(simulation: &mut Simulation, decisions: [Decision
     expected
         .apply_updates(&certificates, &simulation.verifier)
         .expect("nodes have confirmed the certificate");
-    let hashes = BTreeSet::from_iter(
-        simulation.list_cores().map(|(_, core)| core.membership().compute_decision_hash()),
+    require_decisions(simulation, &expected)
+}
+
+/// The publication of an activation or of a removed lab's period would not end its reservation.
+pub fn reserve_unordered_decisions(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let lab = simulation.pool.labs[7].id;
+    publish_certificate(simulation, sign_level_5_certificate(simulation, Decision::Remove(lab)))?;
+    let later_removal = Decision::Remove(simulation.pool.labs[6].id);
+    let mut response = None;
+    for decision in
+        [Decision::RemoveAndErase { lab, period_seconds: 1000 }, Decision::Activate(6), later_removal]
+    {
+        let claim = VersionClaim::Signed(sign_level_5_certificate(simulation, decision));
+        let action = LockAction::Reserve { base_version: 1, claim };
+        response = simulation.call_node(0, Request::LockMembership { token: 0, action })?;
+    }
+    ensure!(
+        matches!(response, Some(Response::Done)),
+        Convergence,
+        "the removal's reservation gets {response:?}"
     );
+    Ok(())
+}
+
+/// A certificate of level 5 stays valid if it was published before the activation, also for a node that has missed
+/// everything. The liar cannot publish another one afterwards.
+pub fn spread_certificate_after_activation(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let decisions = [7, 6].map(|index| Decision::Remove(simulation.pool.labs[index].id));
+    let [published, refused] = decisions.map(|decision| sign_level_5_certificate(simulation, decision));
+    simulation.crash_node(2, true);
+    publish_certificate(simulation, published)?;
+    publish_certificate(simulation, sign_level_5_certificate(simulation, Decision::Activate(6)))?;
+    let amendment = Amendment { number: 1, ..simulation.membership.settings().clone() };
+    let sponsored = simulation.pool.sponsor_decision(Decision::Amend(amendment.into()), None);
+    let indexes = Vec::from_iter(0..simulation.nodes.len() - 1);
+    let votes = collect_votes(simulation, &sponsored, &indexes)?;
+    let certificate = confirm_with_votes(simulation, &sponsored, &votes, &indexes)?;
+    ensure!(certificate.is_some(), Convergence, "the amendment has no certificate");
+    certificate.into_iter().try_for_each(|certificate| publish_certificate(simulation, certificate))?;
+    simulation.start_node(2)?;
+    simulation.run_for(20 * SECOND)?;
+
+    let source = Endpoint::Node(simulation.node_indexes[&simulation.pool.labs[LYING_LAB_INDEX].get_node(0)]);
+    for index in indexes {
+        simulation.submit_request(index, Request::PublishMembership(vec![refused.clone()]));
+        let payload = Payload::Peer(PeerMessage::Gossip(GossipMessage::Membership(vec![refused.clone()])));
+        simulation.send_packet(Packet { source, destination: Endpoint::Node(index), payload });
+    }
+    simulation.run_for(10 * SECOND)?;
+    require_decisions(simulation, &simulation.membership)
+}
+
+fn sign_level_5_certificate(simulation: &Simulation, decision: Decision) -> MembershipUpdate {
+    let (mut certificate, pool) = (SponsorCertificate::new(decision), &simulation.pool);
+    pool.labs.iter().for_each(|lab| certificate.add_signature(&pool.config.id, lab.id, &lab.root_key));
+    MembershipUpdate::Certificate(certificate.into())
+}
+
+fn publish_certificate(simulation: &mut Simulation, update: MembershipUpdate) -> CheckResult {
+    let membership = std::sync::Arc::make_mut(&mut simulation.membership);
+    membership.apply_update(&update, &simulation.verifier).expect("the certificate is valid");
+    simulation.submit_request(0, Request::PublishMembership(vec![update]));
+    simulation.run_for(10 * SECOND)
+}
+
+/// Requires that the nodes of all labs that `expected` has not removed hold exactly its decisions.
+fn require_decisions(simulation: &Simulation, expected: &Membership) -> CheckResult {
+    let cores =
+        simulation.list_cores().filter(|(index, _)| !expected.is_retired(&simulation.nodes[*index].id));
+    let hashes = BTreeSet::from_iter(cores.map(|(_, core)| core.membership().compute_decision_hash()));
     ensure!(
         hashes == [expected.compute_decision_hash()].into(),
         Authenticity,
-        "the nodes hold {} sets of decisions",
+        "the nodes hold other decisions, in {} sets",
         hashes.len()
     );
     Ok(())
