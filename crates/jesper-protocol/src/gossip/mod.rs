@@ -4,6 +4,7 @@
 //! New items are verified and then flooded over a few stable neighbours, and an exchange of checksums repairs what a
 //! flood has missed. A node's traffic depends on the rate of new items, but not on the pool's size.
 
+mod divergent_labs;
 mod evidence;
 mod evidence_set;
 mod evidence_times;
@@ -57,6 +58,7 @@ pub(crate) struct Gossip {
     answer_counts: BTreeMap<LabId, usize>,
     forwarded: ForwardedMembership,
     update_reports: UpdateReports,
+    divergent_labs: divergent_labs::DivergentLabs,
     reservation_recovery: ReservationRecovery,
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
@@ -111,8 +113,11 @@ impl Gossip {
             Summary { checksums, sent_at, is_reply, fork_time } => {
                 context.add_clock_sample(from, sent_at);
                 fork_time.inspect(|sample| self.compare_fork_time(context, *sample));
-                if is_reply && !self.update_reports.own_rotation_holders.contains(&from.lab) {
-                    context.membership_check.record_response(from);
+                if is_reply
+                    && !context.checks_all_writes()
+                    && !self.update_reports.own_rotation_holders.contains(&from.lab)
+                {
+                    context.membership_check.record_answer_without_id(from);
                 }
                 self.handle_summary(context, from, checksums, is_reply)
             }
@@ -199,6 +204,8 @@ impl Gossip {
         self.round_started_at = context.now;
         self.sent_requests.clear();
         self.answer_counts.clear();
+        self.divergent_labs.handle_round(self.round);
+        context.renew_membership_checks();
         self.pass_evidence_to_lab(context);
         self.send_due_summaries(context);
         self.run_usage_round(context);
