@@ -6,6 +6,5 @@ outage, an older copy of the lab directory rotated the root key, and the value w
 - **Cause:** the rotation collected generations from the lab's own nodes, but ignored those that did not respond.
 - **Fix:** it starts only if all of them respond, also through `pool publish`.
 - **Cost:** one more round trip, and no rotation while a node of the lab is down.
-- **Remaining, by reading:** the only node with the generation is retired from the older copy, or fails during the rotation.
-  `lab publish` then restores the values.
+- **Later:** [another case](rotation-drops-generation-of-retired-node.md) remained in 0.5.0.
 - **Tests:** `test_rotation_drops_minority_generation`, `a_rotation_needs_every_node_of_the_lab_that_is_not_retired`.

@@ -8,5 +8,5 @@ of the lab directory rotated the root key, and the node was active again.
   until the retirement arrives or is repeated.
 - **Cost:** one more round trip, and no rotation while a node of the lab is down.
 - **Rejected:** a quorum for retirements, because a pool must recover from the loss of most labs.
-- **Remaining, by reading:** the retired node still responds, and no two responding labs hold the retirement.
+- **Later:** [another case](rotation-reinstates-running-node.md) remained in 0.5.0.
 - **Tests:** `test_rotation_reinstates_retired_node`, `a_rotation_needs_every_node_of_the_lab_that_is_not_retired`.

@@ -9,7 +9,7 @@ from regressions.harness.support import describe_result, require_within, wait_un
 
 def rotate_after_backup(pool, lab):
     shutil.copytree(pool.root / lab, pool.root / f"{lab}-backup")
-    pool.run_admin(lab, "lab", "rotate-key")
+    pool.run_admin(lab, "lab", "rotate-key", "--force")
     return f"{lab}-backup"
 
 

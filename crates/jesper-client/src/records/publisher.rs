@@ -37,6 +37,7 @@ pub struct Publisher {
     voters: Arc<Membership>,
     lab: LabId,
     lock: Option<lock::LockGrants>,
+    awaits_all_nodes: bool,
 }
 
 /// The node lists and key rings of one lab that the pool holds.
@@ -57,12 +58,18 @@ impl Publisher {
             unpublished_address_client: None,
             lab,
             lock: None,
+            awaits_all_nodes: false,
         }
     }
 
     /// Counts quorums among the labs and nodes of `membership`, instead of those that the clients know.
     pub fn with_voters(self, membership: &Membership) -> Self {
         Self { voters: Arc::new(membership.clone()), ..self }
+    }
+
+    /// With `awaits_all_nodes`, a request waits for each node until the timeout, also once a quorum has responded.
+    pub fn with_all_nodes_awaited(self, awaits_all_nodes: bool) -> Self {
+        Self { awaits_all_nodes, ..self }
     }
 
     /// Also calls each node at its address in the membership of `client`. A node can move before or after a publication.
@@ -168,6 +175,7 @@ impl Publisher {
             responding_nodes.extend(has_responded.then_some(node));
             results.push((node, result));
             if self.voters.count_voting_labs(&responding_nodes) >= self.voters.compute_lab_quorum()
+                && !self.awaits_all_nodes
                 && !(awaits_own_nodes && pending_nodes.iter().any(|node| node.lab == self.lab))
             {
                 wake_at = wake_at.min(client.environment().get_time() + STRAGGLER_TIMEOUT_US);
@@ -230,6 +238,12 @@ impl LabSurvey {
             .list_lab_nodes(&self.lab)
             .into_iter()
             .filter(|node| !self.responses.contains_key(node))
+    }
+
+    /// Returns the directory nodes of the other labs that have not responded.
+    pub fn list_unresponsive_foreign_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let labs = self.membership.list_labs().filter(|lab| lab.id != self.lab);
+        labs.flat_map(Lab::list_directory_nodes).filter(|node| !self.responses.contains_key(node))
     }
 
     /// Returns the number of labs that hold the root key of `list`.

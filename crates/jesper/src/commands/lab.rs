@@ -43,9 +43,18 @@ enum LabCommand {
         /// Abandon an interrupted root key rotation whose lab directory is lost
         #[arg(long, conflicts_with = "offline")]
         discard_rotation: bool,
+        /// Finish a root key rotation although nodes of other labs do not respond
+        #[arg(long, conflicts_with = "offline")]
+        force: bool,
     },
     /// Replace the root key; nodes, users and data are not affected
-    RotateKey(LabArguments),
+    RotateKey {
+        #[command(flatten)]
+        lab: LabArguments,
+        /// Continue although nodes of other labs do not respond; that undoes a retirement which only they hold
+        #[arg(long, conflicts_with = "offline")]
+        force: bool,
+    },
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
@@ -53,8 +62,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         match arguments.command {
             LabCommand::Create { name, lab } => create_lab(&name, &lab.lab_directory, context),
             LabCommand::Join { pool, lab } => join_pool(&pool, &lab, context).await,
-            LabCommand::Publish { lab, after_version, discard_rotation } => {
+            LabCommand::Publish { lab, after_version, discard_rotation, force } => {
                 let mut session = lab.open_session(context).await?;
+                session.forces_rotation = force;
                 (session.discards_rotation, session.is_repetition) = (discard_rotation, true);
                 match after_version.map(|version| version.max(session.lab.list().version)) {
                     Some(version) => {
@@ -65,8 +75,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 session.print_change(json!({}), "Signed the node list.".into())?;
                 lab.recover_generations(session).await
             }
-            LabCommand::RotateKey(lab) => {
+            LabCommand::RotateKey { lab, force } => {
                 let mut session = lab.open_session(context).await?;
+                session.forces_rotation = force;
                 session.check_rotation_preconditions().await.context("nothing was changed")?;
                 session.lab.rotate_root_key(SecretKey::generate())?;
                 jesper_types::test_hooks::reach_pause_point("after-root-key-save");

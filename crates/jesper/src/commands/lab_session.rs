@@ -15,8 +15,9 @@ use jesper_types::{
 use serde_json::Value;
 
 use super::membership_lock::MembershipLock;
-use super::publication::{Publication, check_rotation, require_lab_count, require_own_nodes, require_quorum};
+use super::publication::{Publication, require_lab_count, require_quorum};
 use super::revocation::confirm_revocations;
+use super::rotation_checks::{check_rotation, survey_for_rotation};
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,6 +47,8 @@ pub struct LabSession<'a> {
     pub is_online: bool,
     /// Overrides the reservation of an interrupted root key rotation.
     pub discards_rotation: bool,
+    /// Lets a root key rotation start although nodes of other labs do not respond.
+    pub forces_rotation: bool,
     /// Also confirms the revocations that earlier commands have published.
     pub is_repetition: bool,
     /// The number of labs from which the session has fetched the membership.
@@ -111,6 +114,7 @@ impl LabArguments {
             is_online,
             lab,
             discards_rotation: false,
+            forces_rotation: false,
             is_repetition: false,
             responding_lab_count: 0,
             unjoined_pool,
@@ -175,15 +179,17 @@ impl LabSession<'_> {
         Ok(())
     }
 
-    /// Fails unless enough labs and nodes respond to show every revocation and generation that a rotation must keep.
-    pub async fn check_rotation_preconditions(&self) -> Result<()> {
+    /// Fails unless enough labs and nodes respond to show every revocation and generation that a rotation must keep,
+    /// and adopts those.
+    pub async fn check_rotation_preconditions(&mut self) -> Result<()> {
         if !self.is_online {
             return Ok(());
         }
         let known = self.lab.get_membership()?;
-        let survey = self.create_publisher(known).query_lab_membership(known, true).await?;
-        require_lab_count(survey.count_responding_labs(), known.compute_lab_quorum(), "respond")?;
-        require_own_nodes(&survey, self.lab.list())
+        let survey =
+            survey_for_rotation(&self.create_publisher(known), known, self.lab.list(), self.forces_rotation)
+                .await?;
+        self.apply_survey(survey)
     }
 
     /// Returns a client that the pool accepts and that has fetched the updates that `membership` lacks.
@@ -259,7 +265,7 @@ impl LabSession<'_> {
         let publisher = self.lock.acquire(publisher).await?;
         let (holder, mut taken_version) = (rand::random(), base_version.max(self.lab.list().version));
         for attempt in 1.. {
-            check_rotation(&publisher, &known, self.lab.list()).await?;
+            check_rotation(&publisher, &known, self.lab.list(), self.forces_rotation).await?;
             let version = compute_next_version(taken_version, RESERVED_VERSION_STEP);
             let root_keys = Vec::from_iter(self.lab.list().list_root_keys());
             let reservation = VersionReservation { version, holder, root_keys: root_keys.clone() };

@@ -35,6 +35,7 @@ mod repair;
 mod restore;
 mod revocation;
 mod rm;
+mod rotation_checks;
 mod s3;
 mod snapshot;
 mod stat;

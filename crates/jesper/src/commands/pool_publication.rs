@@ -25,7 +25,7 @@ const RESERVATION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Overrides {
-    /// Remove a lab even if that can lose other labs' saved writes, activate a level that nodes lack, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
+    /// Remove a lab even if that can lose other labs' saved writes, activate a level that nodes lack, replace a root key while other labs are down, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
     #[arg(long)]
     pub force: bool,
     /// Remove a lab although most labs are destroyed, if `pool remove` had this flag too; labs that are only down can hold a conflicting certificate

@@ -2,8 +2,7 @@
 //!
 //! Nodes replace all key rings by the first one of a new root key, and cannot tell what it must contain. A rotation
 //! is therefore published in two steps: the list alone, after which no node accepts a ring of the old key, and then
-//! a ring that supersedes those that the nodes have kept. It starts only if all nodes of the lab respond, because
-//! fewer labs than a quorum can hold a retirement, or a generation under which such a node has saved values.
+//! a ring that supersedes those that the nodes have kept.
 
 use std::collections::BTreeSet;
 
@@ -11,10 +10,11 @@ use anyhow::{Context as _, Result, bail, ensure};
 use jesper_admin::LabFile;
 use jesper_client::{LabSurvey, Publisher, RecordClient, ReservationOutcome};
 use jesper_types::wire::VersionClaim;
-use jesper_types::{Lab, Membership, MembershipError, NodeId, NodeList, Verifier};
+use jesper_types::{Lab, Membership, MembershipError, NodeId, Verifier};
 
 use super::membership_lock::MembershipLock;
 use super::revocation::{check_grant_recipients, confirm_revocations};
+use super::rotation_checks::check_rotation;
 use crate::exit::ExitCode;
 
 /// One attempt to publish `file`, which is not outdated by the membership `known`.
@@ -105,7 +105,7 @@ pub async fn publish_lab_file(client: &RecordClient, file: &LabFile, is_forced: 
         !(is_self_revoking && publication.is_rotation()),
         "the file replaces the root key and revokes this client's key, so nothing was published; use the config of another user of any lab"
     );
-    if let Err(error) = reserve_file_version(&publisher, file, &survey).await {
+    if let Err(error) = reserve_file_version(&publisher, file, &survey, is_forced).await {
         return publication.publish_without_quorum(error).await;
     }
 
@@ -159,9 +159,14 @@ async fn survey_file(
     Ok(survey)
 }
 
-async fn reserve_file_version(publisher: &Publisher, file: &LabFile, survey: &LabSurvey) -> Result<()> {
+async fn reserve_file_version(
+    publisher: &Publisher,
+    file: &LabFile,
+    survey: &LabSurvey,
+    is_forced: bool,
+) -> Result<()> {
     require_lab_count(survey.count_responding_labs(), survey.membership.compute_lab_quorum(), "respond")?;
-    check_rotation(publisher, &survey.membership, &file.lab).await?;
+    check_rotation(publisher, &survey.membership, &file.lab, is_forced).await?;
     let base_version = survey.get_lab().map_or(0, |lab| lab.get_current_list().version);
     let outcome = publisher.reserve_version(base_version, VersionClaim::Signed(file.to_list_update())).await;
     let taken_version = outcome.find_taken_version(file.lab.version);
@@ -173,16 +178,6 @@ async fn reserve_file_version(publisher: &Publisher, file: &LabFile, survey: &La
     })
 }
 
-/// If `list` has an unpublished root key, fails unless enough nodes respond to show every revocation and generation
-/// that the rotation must keep.
-pub async fn check_rotation(publisher: &Publisher, known: &Membership, list: &NodeList) -> Result<()> {
-    let published = known.get_lab(&list.compute_lab_id()).map(Lab::get_current_list);
-    if published.is_some_and(|published| published.get_root_key() != list.get_root_key()) {
-        require_own_nodes(&publisher.query_lab_membership(known, true).await?, list)?;
-    }
-    Ok(())
-}
-
 /// Fails with the nodes' reason unless a quorum of labs has accepted a request.
 pub fn require_quorum(outcome: &ReservationOutcome, predicate: &str) -> Result<()> {
     let result = require_lab_count(outcome.accepting_lab_count, outcome.quorum, predicate);
@@ -192,21 +187,6 @@ pub fn require_quorum(outcome: &ReservationOutcome, predicate: &str) -> Result<(
         Some(reason) => result.with_context(|| format!("a node refuses the change: {reason}")),
         None => result,
     }
-}
-
-/// Fails unless every node of the lab has responded to `survey`, apart from those that `list` retires.
-pub fn require_own_nodes(survey: &LabSurvey, list: &NodeList) -> Result<()> {
-    let nodes = survey
-        .list_unresponsive_nodes()
-        .filter(|node| !list.nodes.iter().any(|entry| entry.key == node.key && entry.is_retired()));
-    let names = Vec::from_iter(nodes.map(|node| survey.membership.get_node_name(&node)));
-    if !names.is_empty() {
-        return Err(ExitCode::Unavailable.with_message(format!(
-            "a root key rotation needs all nodes of the lab, and these do not respond: {}; start them, or run `jesper node retire NAME --force`",
-            names.join(", ")
-        )));
-    }
-    Ok(())
 }
 
 pub fn require_lab_count(actual: usize, required: usize, predicate: &str) -> Result<()> {
