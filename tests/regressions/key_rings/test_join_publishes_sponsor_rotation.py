@@ -30,7 +30,7 @@ def check_join(is_control, is_rotation_repeated):
         online_copy = shutil.copytree(sponsor, pool.root / "online", ignore=shutil.ignore_patterns("nodes", "state"))
         run_lab_command(sponsor, "lab", "rotate-key", "--offline")
         if is_rotation_repeated:
-            run_lab_command(online_copy, "lab", "rotate-key")
+            run_lab_command(online_copy, "lab", "rotate-key", "--force")
 
         public_files = pool.root / "public"
         public_files.mkdir()
