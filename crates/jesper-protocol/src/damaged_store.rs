@@ -3,7 +3,7 @@
 //! A store with a file that stays unreadable moves to the quarantine, and the node copies its shards again. A quarantine
 //! cannot show which shards it holds, so a directory node of the lab searches the pool's lineages for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::{
     fault_injection::{Rule, is_enforced},
@@ -32,6 +32,16 @@ pub(crate) struct DamagedStore {
     awaits_reports: bool,
     unreadable_file: Option<(String, Timestamp)>,
     scan: Option<Scan>,
+    pub removed_labs: RemovedLabs,
+}
+
+/// Connects the scans to the erasure of removed labs' data.
+#[derive(Default)]
+pub(crate) struct RemovedLabs {
+    /// A scan has kept a quarantine for their shards.
+    pub quarantined: BTreeSet<LabId>,
+    /// A quorum of labs has approved the erasure of their data.
+    pub erased: BTreeSet<LabId>,
 }
 
 struct Scan {
@@ -53,7 +63,7 @@ impl DamagedStore {
             self.start_round(context, shards);
         }
         if let Some(scan) = self.scan.as_ref().filter(|scan| scan.directory_node == context.me.node) {
-            let answer = scan_shards(context, gossip, context.me, scan.next_index);
+            let answer = scan_shards(context, gossip, &mut self.removed_labs, context.me, scan.next_index);
             self.handle_message(context, gossip, context.me.node, answer);
         }
         self.awaits_reports &= !context.has_elapsed(self.round_started_at, REPORT_LIFETIME);
@@ -87,7 +97,13 @@ impl DamagedStore {
         let is_awaited = |scan: &mut Scan, index| (scan.directory_node, scan.next_index) == (from, index);
         match message {
             RepairScanMessage::Request { incarnation, index } if from.lab == context.me.node.lab => {
-                let answer = scan_shards(context, gossip, Member { node: from, incarnation }, index);
+                let answer = scan_shards(
+                    context,
+                    gossip,
+                    &mut self.removed_labs,
+                    Member { node: from, incarnation },
+                    index,
+                );
                 context.send_message(from, PeerMessage::RepairScan(answer));
             }
             RepairScanMessage::Repaired { index, next_index }
@@ -149,12 +165,18 @@ fn log_erasure_error(result: std::io::Result<()>) {
 }
 
 /// Checks the directory's shards from `index` on for one of which the quarantine of `member` may hold a needed copy.
-fn scan_shards(context: &mut Context, gossip: &Gossip, member: Member, index: u64) -> RepairScanMessage {
+fn scan_shards(
+    context: &mut Context,
+    gossip: &Gossip,
+    removed_labs: &mut RemovedLabs,
+    member: Member,
+    index: u64,
+) -> RepairScanMessage {
     let shards =
         Vec::from_iter(context.shard_registry.list_all_shards(index as usize).take(SHARDS_PER_SCAN_STEP));
     if !gossip.has_whole_directory()
         || !context.has_run_with_lease()
-        || shards.iter().any(|shard| may_need_quarantine(context, shard, member))
+        || shards.iter().any(|shard| may_need_quarantine(context, removed_labs, shard, member))
             && is_enforced(Rule::KeepNeededQuarantine)
     {
         return RepairScanMessage::Unrepaired;
@@ -163,8 +185,22 @@ fn scan_shards(context: &mut Context, gossip: &Gossip, member: Member, index: u6
     RepairScanMessage::Repaired { index, next_index }
 }
 
+fn may_need_quarantine(
+    context: &mut Context,
+    removed_labs: &mut RemovedLabs,
+    shard: &Shard,
+    member: Member,
+) -> bool {
+    let owner = shard.descriptor.owner;
+    let is_lab_removed = context.membership.get_lab(&owner).is_some_and(|lab| lab.is_removed());
+    let is_needed =
+        !removed_labs.erased.contains(&owner) && may_have_needed_copy(context, shard, member, is_lab_removed);
+    removed_labs.quarantined.extend((is_needed && is_lab_removed).then_some(owner));
+    is_needed
+}
+
 /// No descriptor names a learner, so a shard that has lost most replicas counts even if it never named `member`.
-fn may_need_quarantine(context: &mut Context, shard: &Shard, member: Member) -> bool {
+fn may_have_needed_copy(context: &mut Context, shard: &Shard, member: Member, is_lab_removed: bool) -> bool {
     let has_named_node = |context: &Context| {
         let parent =
             shard.descriptor.origin.and_then(|origin| context.shard_registry.get_shard(&origin.parent));
@@ -182,7 +218,7 @@ fn may_need_quarantine(context: &mut Context, shard: &Shard, member: Member) -> 
     let is_quarantined = |replica: &Member| replica.node == member.node && *replica != member;
     let (lost, remaining): (Vec<_>, Vec<_>) = (shard.descriptor.replicas.into_iter())
         .partition(|replica| is_permanently_removed(context, replica) || is_quarantined(replica));
-    if context.membership.get_lab(&shard.descriptor.owner).is_some_and(|lab| lab.is_removed()) {
+    if is_lab_removed {
         // No seal replaces its replicas or continues from a learner's copy, so waiting for one would never end.
         return has_named_node(context)
             && !lost.is_empty()

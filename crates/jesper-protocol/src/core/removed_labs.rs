@@ -71,7 +71,8 @@ impl Core {
                 }
                 Some(Erasure::Pending { .. }) => {
                     if self.has_period_ended(&lab, period_seconds)
-                        && self.shards.values().any(|local| local.descriptor().owner == lab)
+                        && (self.shards.values().any(|local| local.descriptor().owner == lab)
+                            || self.damaged_store.removed_labs.quarantined.contains(&lab))
                         && self.poll_erasure_approvals(lab, period_seconds)
                     {
                         // This precedes the erasure in the log. A replica that opened an erased shard would take its own
@@ -153,6 +154,7 @@ impl Core {
     }
 
     fn erase_shards(&mut self, lab: &LabId) {
+        self.damaged_store.removed_labs.erased.insert(*lab);
         let (context, mut shard_count) = (&mut self.context, 0);
         for (id, local) in self.shards.extract_if(.., |_, local| local.descriptor().owner == *lab) {
             local.close(context, &Refusal::UnknownShard);

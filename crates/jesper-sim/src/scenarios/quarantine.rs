@@ -272,7 +272,7 @@ pub(super) fn purge_value(simulation: &mut Simulation) -> CheckResult {
     simulation.require_call(create_purge).map(drop)
 }
 
-fn quarantine_store(simulation: &mut Simulation, index: usize) -> CheckResult {
+pub(super) fn quarantine_store(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.crash_node(index, true);
     simulation.nodes[index].has_lost_data = true;
     simulation.nodes[index].disk.create_file("damaged").expect("the disk has no faults");
@@ -293,12 +293,12 @@ fn require_kept_quarantine(simulation: &mut Simulation, index: usize) -> CheckRe
     Ok(())
 }
 
-fn count_quarantined_bytes(simulation: &Simulation, index: usize) -> u64 {
+pub(super) fn count_quarantined_bytes(simulation: &Simulation, index: usize) -> u64 {
     let files = simulation.nodes[index].disk.list_files_in("quarantine/1").expect("the disk has no faults");
     files.iter().map(|file| file.length).sum()
 }
 
-fn wait_for_quarantine_erasure(simulation: &mut Simulation, index: usize) -> CheckResult {
+pub(super) fn wait_for_quarantine_erasure(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.wait_until(SECOND, 180 * SECOND, |simulation| {
         Ok((count_quarantined_bytes(simulation, index) > 0)
             .then(|| format!("Node({index}) keeps its quarantine")))

@@ -6,9 +6,11 @@ use jesper_types::{Decision, SponsoredProposal, wire::Request};
 
 use super::Roles;
 use super::proposals::{collect_votes, confirm_with_votes};
+use super::quarantine::{count_quarantined_bytes, quarantine_store, wait_for_quarantine_erasure};
 use crate::{
     checkers::{CheckResult, ensure},
     config::Config,
+    faults::Fault,
     network::Endpoint,
     scheduler::SECOND,
     simulation::Simulation,
@@ -20,6 +22,7 @@ const YEAR: u64 = 365 * 86_400 * SECOND;
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     erase_removed_lab_after_uptime after use_frequent_audits,
+    erase_quarantine_with_last_copies_after_period after use_frequent_audits,
     extend_period_without_replicas after use_fourteen_labs,
     withhold_extension_of_period after use_frequent_audits,
     extend_period_after_erasure after use_frequent_audits,
@@ -65,6 +68,30 @@ pub fn erase_removed_lab_after_uptime(
     simulation.run_for(PERIOD / 2)?;
     // A learner, which stood in for the replica that was down, can have copied the shard too.
     require_holders(simulation, &Vec::from_iter(0..simulation.nodes.len()), &[])
+}
+
+/// Two replicas lose their disks, and a third quarantines its store. That stays for as long as the removed lab's data does.
+pub fn erase_quarantine_with_last_copies_after_period(
+    simulation: &mut Simulation,
+    roles: Roles,
+) -> CheckResult {
+    remove_first_lab(simulation, roles)?;
+    simulation.run_for(10 * SECOND)?;
+    for &index in &roles.replicas[..2] {
+        simulation.inject_fault(Fault::EmptyDisk, index, SECOND)?;
+        simulation.run_for(10 * SECOND)?;
+    }
+    // With an odd seed, the other replicas have erased their copies, so none of them contacts the node.
+    simulation.run_for(simulation.config.seed % 2 * 2 * PERIOD)?;
+    let index = roles.replicas[2];
+    quarantine_store(simulation, index)?;
+    simulation.run_for(PERIOD / 2)?;
+    ensure!(
+        count_quarantined_bytes(simulation, index) > 0,
+        Retention,
+        "Node({index}) has erased its quarantine early"
+    );
+    wait_for_quarantine_erasure(simulation, index)
 }
 
 /// The other labs extend the period while all five replicas are cut off, which they remain beyond its former end.
