@@ -20,6 +20,7 @@ use tokio::task::JoinHandle;
 use super::{
     Roles,
     chunk_losses::{OLD_VALUE, destroy_holders, remove_timeout, separate_key_from_markers, set_many_labs},
+    purged_values::set_short_lease_period,
 };
 use crate::{
     checkers::{CheckResult, ensure},
@@ -30,7 +31,7 @@ use crate::{
 };
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
-    deliver_expiry_after_key_loss,
+    deliver_expiry_after_key_loss after set_short_lease_period,
     purge_chunks_after_undone_purge after set_many_labs,
     purge_chunks_after_unrelated_loss after set_many_labs,
 ];
@@ -41,6 +42,7 @@ struct SuspendedTask {
 }
 
 /// The loss removes both versions of a key. Their numbers are used again, and a snapshot pins the new version 1.
+/// All that takes less than the time for which writers accept the request id of the expiry.
 pub fn deliver_expiry_after_key_loss(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let key = create_object_key(0);
     simulation.start_retention(0)?;

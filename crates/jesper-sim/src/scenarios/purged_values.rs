@@ -23,7 +23,8 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     purge_after_resumption_with_replaced_tail after set_short_lease_period,
 ];
 
-fn set_short_lease_period(config: &mut Config) {
+/// A forced seal waits for one period.
+pub(super) fn set_short_lease_period(config: &mut Config) {
     config.limits.repair_grace_ms = 15_000;
 }
 
