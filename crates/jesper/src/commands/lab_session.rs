@@ -1,6 +1,7 @@
 //! What the commands that use a lab's root key share: they lock the lab, fetch the membership, reserve a version, sign the
 //! change and publish it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,11 +9,15 @@ use anyhow::{Context as _, Result, bail};
 use jesper_admin::{CLIENT_FILE_NAME, LabDirectory};
 use jesper_client::{Client, LabSurvey, Publisher, RecordClient, Routing, create_routing};
 use jesper_types::wire::{VersionClaim, VersionReservation};
-use jesper_types::{ClientConfig, DataKeys, Lab, Membership, RESERVED_VERSION_STEP, compute_next_version};
+use jesper_types::{
+    ClientConfig, DataKeys, Lab, Membership, NodeId, RESERVED_VERSION_STEP, compute_next_version,
+};
 use serde_json::Value;
 
 use super::membership_lock::MembershipLock;
-use super::publication::{Publication, check_rotation, require_lab_count, require_own_nodes, require_quorum};
+use super::publication::{Publication, require_lab_count, require_quorum};
+use super::revocation::confirm_revocations;
+use super::rotation_checks::{check_rotation, survey_for_rotation};
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +47,10 @@ pub struct LabSession<'a> {
     pub is_online: bool,
     /// Overrides the reservation of an interrupted root key rotation.
     pub discards_rotation: bool,
+    /// Lets a root key rotation start although nodes of other labs do not respond.
+    pub forces_rotation: bool,
+    /// Also confirms the revocations that earlier commands have published.
+    pub is_repetition: bool,
     /// The number of labs from which the session has fetched the membership.
     responding_lab_count: usize,
     /// The pool of a directory whose `lab.toml` is from before `lab join`.
@@ -105,6 +114,8 @@ impl LabArguments {
             is_online,
             lab,
             discards_rotation: false,
+            forces_rotation: false,
+            is_repetition: false,
             responding_lab_count: 0,
             unjoined_pool,
             routing: self.load_routing(context)?,
@@ -168,15 +179,17 @@ impl LabSession<'_> {
         Ok(())
     }
 
-    /// Fails unless enough labs and nodes respond to show every revocation and generation that a rotation must keep.
-    pub async fn check_rotation_preconditions(&self) -> Result<()> {
+    /// Fails unless enough labs and nodes respond to show every revocation and generation that a rotation must keep,
+    /// and adopts those.
+    pub async fn check_rotation_preconditions(&mut self) -> Result<()> {
         if !self.is_online {
             return Ok(());
         }
         let known = self.lab.get_membership()?;
-        let survey = self.create_publisher(known).query_lab_membership(known, true).await?;
-        require_lab_count(survey.count_responding_labs(), known.compute_lab_quorum(), "respond")?;
-        require_own_nodes(&survey, self.lab.list())
+        let survey =
+            survey_for_rotation(&self.create_publisher(known), known, self.lab.list(), self.forces_rotation)
+                .await?;
+        self.apply_survey(survey)
     }
 
     /// Returns a client that the pool accepts and that has fetched the updates that `membership` lacks.
@@ -223,16 +236,22 @@ impl LabSession<'_> {
         if !self.is_online {
             return Ok(self.lab.save_list()?);
         }
-        match self.reserve_version().await {
+        let known = self.lab.get_membership()?.clone();
+        let updates = self.create_publisher(&known).fetch_grantee_updates(&known, self.lab.list()).await;
+        self.lab.apply_grantee_updates(&updates);
+        let holders = match self.reserve_version().await {
             Ok(version) => {
                 self.lab.save_list_as(version)?;
-                self.publish_signed_list().await.context(
+                Some(self.publish_signed_list().await.context(
                     "the change is signed and saved, but the pool has not confirmed it; retry with `jesper lab publish`",
-                )?;
+                )?)
             }
-            Err(error) => self.revoke_without_quorum(error).await?,
-        }
-        Ok(self.lab.distribute_pool_files()?)
+            Err(error) => self.revoke_without_quorum(error).await.map(|()| None)?,
+        };
+        self.lab.distribute_pool_files()?;
+        let Some((file, holders)) = self.lab.file().zip(holders) else { return Ok(()) };
+        let publisher = self.create_publisher(self.lab.get_membership()?);
+        confirm_revocations(&publisher, file, &known, holders, self.is_repetition).await
     }
 
     /// Returns a version above every one that another command can have signed, for a list that is derived from the
@@ -246,7 +265,7 @@ impl LabSession<'_> {
         let publisher = self.lock.acquire(publisher).await?;
         let (holder, mut taken_version) = (rand::random(), base_version.max(self.lab.list().version));
         for attempt in 1.. {
-            check_rotation(&publisher, &known, self.lab.list()).await?;
+            check_rotation(&publisher, &known, self.lab.list(), self.forces_rotation).await?;
             let version = compute_next_version(taken_version, RESERVED_VERSION_STEP);
             let root_keys = Vec::from_iter(self.lab.list().list_root_keys());
             let reservation = VersionReservation { version, holder, root_keys: root_keys.clone() };
@@ -274,8 +293,9 @@ impl LabSession<'_> {
         unreachable!("the last attempt returns")
     }
 
-    /// Publishes `lab.toml`, and then a list whose key ring includes any other one that the nodes hold.
-    async fn publish_signed_list(&mut self) -> Result<()> {
+    /// Publishes `lab.toml`, and then a list whose key ring includes any other one that the nodes hold. Returns the
+    /// nodes that confirm the last list.
+    async fn publish_signed_list(&mut self) -> Result<BTreeSet<NodeId>> {
         for _ in 0..MAX_SIGNED_LISTS {
             let file = self.lab.file().context("lab.toml is missing")?.clone();
             let (known, publisher) =
@@ -287,10 +307,10 @@ impl LabSession<'_> {
                 is_ring_complete = !self.lab.has_outdated_file() && !self.lab.lacks_recovered_generation();
             }
             if is_ring_complete {
-                publication.publish_file().await?;
+                let holders = publication.publish_file().await?;
                 self.apply_survey(publisher.query_lab_membership(&known, false).await?)?;
                 if !self.get_published_lab()?.needs_new_key_ring() {
-                    return Ok(());
+                    return Ok(holders);
                 }
             }
             let version = self.reserve_version().await?;
