@@ -53,9 +53,13 @@ pub fn revoke_key_of_writer_with_one_neighbour(simulation: &mut Simulation, role
         simulation.send_peer_message(roles.replicas[0], roles.writers[0], PeerMessage::Ping);
         simulation.run_for(SECOND)?;
     }
+    let previous_header = find_writer_header(simulation, &roles)?;
     let action = create_private_put(simulation, None);
     let call_index = simulation.start_call(0, simulation.pool.labs[0].id, action)?;
     simulation.run_for(SECOND)?;
+    // A signed commit takes effect after the partition, even if its client gets a refusal.
+    let is_signed = find_writer_header(simulation, &roles)? != previous_header;
+    ensure!(!is_signed, Authenticity, "a value under a replaced data key is signed");
     simulation.heal_network();
     let is_saved = simulation.wait_for_call(call_index)?.get_saved_write().is_some();
     ensure!(!is_saved, Convergence, "a value under a replaced data key is saved");
@@ -134,6 +138,15 @@ fn publish_revocation(simulation: &mut Simulation, indexes: &[usize]) -> Generat
     generation
 }
 
+/// Returns the header of the scenario's key in the writer's last signed commit.
+fn find_writer_header(simulation: &Simulation, roles: &Roles) -> CheckResult<Option<RecordHeader>> {
+    let (owner, key) = (simulation.pool.labs[0].id, create_key(0));
+    let shard =
+        simulation.merge_directories()?.find_shard(&owner, key.as_bytes()).expect("lab 0 has a shard").id;
+    let ledger = simulation.get_core(roles.writers[0]).expect("the writer runs").ledger();
+    Ok(ledger.find_header(&shard, &key).expect("the writer's disk has no fault"))
+}
+
 /// The revoked user deletes the scenario's key at the writer, which must not sign that.
 fn require_revoked_user(simulation: &mut Simulation, roles: &Roles) -> CheckResult {
     let (index, owner, key) = (roles.writers[0], simulation.pool.labs[0].id, create_key(0));
@@ -141,7 +154,7 @@ fn require_revoked_user(simulation: &mut Simulation, roles: &Roles) -> CheckResu
         simulation.merge_directories()?.find_shard(&owner, key.as_bytes()).expect("lab 0 has a shard").id;
     let request = Request::Write(WriteRequest {
         shard,
-        key: key.clone(),
+        key,
         operation: Operation::Delete,
         request_id: RequestId { created_at: simulation.scheduler.now, nonce: 1 },
         condition: wire::Condition::Always,
@@ -149,8 +162,7 @@ fn require_revoked_user(simulation: &mut Simulation, roles: &Roles) -> CheckResu
     });
     simulation.submit_request_as(index, Principal::User { lab: owner, key: get_revoked_key() }, request);
     simulation.run_for(2 * SECOND)?;
-    let ledger = simulation.get_core(index).expect("the writer runs").ledger();
-    let author = ledger.find_header(&shard, &key).ok().flatten().map(|header| header.author);
+    let author = find_writer_header(simulation, roles)?.map(|header| header.author);
     ensure!(
         author.is_some_and(|key| key != get_revoked_key()),
         Authenticity,
