@@ -11,7 +11,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from jesper._native import find_library_path, find_symbol_name, list_stack_functions
 from jesper._types import BytesLike
@@ -21,8 +21,15 @@ Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
 _find_cached_symbol_name = functools.cache(find_symbol_name)
-# The file system, path and size of each open `ThreadPositionReader`, by its `id`.
-_open_files: dict[int, tuple[object, str, int]] = {}
+
+
+class OpenVersion(NamedTuple):
+    value_id: str
+    size: int
+
+
+# The file system, path and version of each open `ThreadPositionReader`, by its `id`.
+_open_files: dict[int, tuple[object, str, OpenVersion]] = {}
 
 
 class ThreadPositionReader(io.BufferedIOBase):
@@ -68,9 +75,10 @@ class ThreadPositionReader(io.BufferedIOBase):
     def readline(self, size: int | None = -1, /) -> bytes:
         return self._read_at_own_offset(self._file.readline, size)
 
-    def record_size(self, filesystem: object, path: str) -> None:
-        """Makes the size of this unread file available to `find_open_file_size`."""
-        _open_files[id(self)] = (filesystem, path, self._file.seek(0, io.SEEK_END))
+    def record_version(self, filesystem: object, path: str) -> None:
+        """Makes the version of this unread file available to `find_open_version`."""
+        version = OpenVersion(self.value_id, self._file.seek(0, io.SEEK_END))
+        _open_files[id(self)] = (filesystem, path, version)
         self._file.seek(0)
 
     def close(self) -> None:
@@ -91,13 +99,17 @@ class ThreadPositionReader(io.BufferedIOBase):
             return read(argument)
 
 
-def find_open_file_size(filesystem: object, path: str) -> int | None:
-    """Returns the size of the files that DuckDB has open at `path`, if any."""
-    files = _open_files.copy().values()
-    sizes = {size for owner, open_path, size in files if owner is filesystem and open_path == path}
-    if len(sizes) > 1:
-        raise JesperError(f"{path!r} has changed while DuckDB was reading it; repeat the query, or read a snapshot")
-    return next(iter(sizes), None)
+def find_open_version(filesystem: object, path: str) -> OpenVersion | None:
+    """Returns the version of the files that DuckDB has open at `path`, if DuckDB makes this call and has any."""
+    files = _open_files.copy().values() if is_called_by_duckdb() else ()
+    versions = {version for owner, open_path, version in files if owner is filesystem and open_path == path}
+    if len(versions) > 1:
+        raise create_changed_error(path)
+    return next(iter(versions), None)
+
+
+def create_changed_error(path: str) -> JesperError:
+    return JesperError(f"{path!r} has changed while DuckDB was reading it; repeat the query, or read a snapshot")
 
 
 def is_called_by_duckdb() -> bool:

@@ -60,6 +60,7 @@ class ObjectReader(io.BufferedReader):
 
     def __init__(self, reader: Reader) -> None:
         super().__init__(_RawReader(reader))
+        self._reader = reader
         self.info: ReadInfo = reader.info
         self.size = self.info.size
         self._lock = threading.RLock()
@@ -69,6 +70,11 @@ class ObjectReader(io.BufferedReader):
         self._has_decompressor = False
         # The members of an archive share this file and seek before each read, so each has its own failure.
         self._failed_streams: weakref.WeakSet[object] = weakref.WeakSet()
+
+    @property
+    def value_id(self) -> str:
+        """Identifies this version among those of all pools."""
+        return self._reader.value_id
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
         with self._lock:

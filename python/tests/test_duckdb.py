@@ -141,7 +141,8 @@ def test_open_versions_of_different_sizes_are_refused(client, root):
     class ReopeningFileSystem(JesperFileSystem):
         def open(self, *arguments, **options):
             files.append(super().open(*arguments, **options))
-            client.put(f"{root}/a", VALUE * 2)
+            if files[-1].size == len(VALUE):
+                client.put(f"{root}/a", VALUE * 2)
             return super().open(*arguments, **options)
 
     client.put(f"{root}/a", VALUE)

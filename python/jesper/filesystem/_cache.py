@@ -37,6 +37,10 @@ class LocalCopy(io.BufferedReader):
 
     original: str
 
+    @property
+    def value_id(self) -> str:
+        return Path(self.name).parent.name
+
 
 class CachedFileSystem(JesperFileSystem):
     """A copy is the file `CACHE_STORAGE/jesper-PATH_HASH/VALUE_ID/NAME`, and never changes."""

@@ -4,16 +4,22 @@ from typing import Any
 
 from fsspec.asyn import sync
 
-from jesper._duckdb import ThreadPositionReader, find_open_file_size, is_called_by_duckdb
+from jesper._duckdb import ThreadPositionReader, find_open_version, is_called_by_duckdb
 from jesper.errors import InvalidArgumentError
 from jesper.files import ObjectReader
 from jesper.filesystem._copies import CopyCalls
+from jesper.filesystem._duckdb_queries import QueryVersions
 from jesper.filesystem._files import TextFile, TransactionalWriter, register_closing_codecs
+from jesper.filesystem._pyarrow_reads import require_dataset_version
 from jesper.filesystem._reads import ReadCalls
 
 
 class JesperFileSystem(ReadCalls, CopyCalls):
     """Caches no listing and no value. A refusal is never an `OSError`, so no caller takes it for a missing file."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._query_versions = QueryVersions()
 
     def open(
         self,
@@ -29,18 +35,37 @@ class JesperFileSystem(ReadCalls, CopyCalls):
             raise InvalidArgumentError(f"version requires the mode 'r' or 'rb', but mode is {mode!r}")
         if "b" in mode:
             file = super().open(path, mode, block_size, cache_options, compression, **options)
-            if mode == "rb" and compression is None and is_called_by_duckdb():
-                file = ThreadPositionReader(file)
-                file.record_size(self, self._strip_protocol(path))
-            return file
+            return self._adapt_to_library(file, path) if mode == "rb" and compression is None else file
         text_options = {name: options.pop(name, None) for name in ["encoding", "errors", "newline"]}
         file = self.open(path, mode.replace("t", "") + "b", block_size, cache_options, compression, **options)
         return TextFile(file, **text_options)
 
+    def glob(self, *arguments: Any, **options: Any) -> Any:
+        paths = sync(self.loop, self._glob, *arguments, **options)
+        if is_called_by_duckdb():
+            self._query_versions.record_glob(map(self._normalize_path, paths))
+        return paths
+
     def size(self, path: str) -> Any:
-        if is_called_by_duckdb() and (size := find_open_file_size(self, self._strip_protocol(path))) is not None:
-            return size
-        return sync(self.loop, self._size, path)
+        version = find_open_version(self, self._strip_protocol(path))
+        return sync(self.loop, self._size, path) if version is None else version.size
+
+    def _adapt_to_library(self, file: Any, path: str) -> Any:
+        """Refuses a version that pyarrow or DuckDB would decode with what it has read from another one."""
+        try:
+            require_dataset_version(self._normalize_path(path), file.value_id)
+            if is_called_by_duckdb():
+                self._query_versions.require_bound_version(self._normalize_path(path), file.value_id)
+                file = ThreadPositionReader(file)
+                file.record_version(self, self._strip_protocol(path))
+        except BaseException:
+            file.close()
+            raise
+        return file
+
+    def _normalize_path(self, path: str) -> str:
+        owner, namespace, key, snapshot = self._parse_path(path)
+        return f"{owner}:{namespace}/{key}" if snapshot is None else f"{owner}:{namespace}@{snapshot}/{key}"
 
     def _open(
         self, path: str, mode: str = "rb", autocommit: bool = True, version: int | None = None, **options: Any

@@ -8,6 +8,7 @@ from importlib.machinery import ModuleSpec
 from typing import Any
 
 from jesper.filesystem._filesystem import JesperFileSystem
+from jesper.filesystem._pyarrow_reads import wrap_filesystem_conversion
 
 
 class RecordingFileSystem:
@@ -27,7 +28,7 @@ class RecordingFileSystem:
 
 
 class ImportHook:
-    """Wraps the copy functions when the program imports `pyarrow.fs`."""
+    """Wraps the functions of `pyarrow.fs` when the program imports it."""
 
     _is_searching = False
 
@@ -46,7 +47,7 @@ class ImportHook:
             def execute_module(module: Any) -> None:
                 original(module)
                 if module.__name__ == name:
-                    wrap_copy_functions(module)
+                    wrap_functions(module)
 
             loader.exec_module = execute_module
         return spec
@@ -54,9 +55,14 @@ class ImportHook:
 
 def register_copy_checks() -> None:
     if "pyarrow.fs" in sys.modules:
-        wrap_copy_functions(importlib.import_module("pyarrow.fs"))
+        wrap_functions(importlib.import_module("pyarrow.fs"))
     else:
         sys.meta_path.insert(0, ImportHook())
+
+
+def wrap_functions(module: Any) -> None:
+    wrap_copy_functions(module)
+    wrap_filesystem_conversion(module)
 
 
 def wrap_copy_functions(module: Any) -> None:
