@@ -10,24 +10,43 @@ from types import FrameType
 WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "jesper", "pandas", "pyarrow", "zipfile"}
 
 
+def find_exit_exception() -> BaseException | None:
+    """Returns the exception of the innermost `with` block whose context manager makes this call, of any library."""
+    if (error := sys.exception()) is None:
+        return None
+    for frame in iterate_frames():
+        if is_exit_method(frame):
+            return find_exception_argument(frame)
+        if is_leaving_with_block(frame):
+            return error
+    return None
+
+
 def find_aborting_exception() -> BaseException | None:
-    """Returns the exception because of which a wrapper closes the file, or None if the program itself closes it."""
+    """Returns the exception because of which a known wrapper closes the file. The wrapper does not suppress it."""
     error = sys.exception()
     if error is None or error.__traceback__ is None:
         return None
     for frame in iterate_frames():
         is_wrapper = get_package(frame) in WRAPPER_PACKAGES
         if frame is error.__traceback__.tb_frame:
-            is_leaving_with_block = dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START"
-            return error if is_wrapper or is_leaving_with_block else None
+            return error if is_wrapper or is_leaving_with_block(frame) else None
         # The native `__exit__` of any subclass of `io.IOBase` calls its `close` after a failure too.
         if not is_wrapper and frame.f_code.co_name != "close":
             return find_exception_argument(frame) if is_forwarding_exit(frame) else None
-        # fsspec closes the layers of a file with an `ExitStack` of its own, which never sees the exception.
-        is_internal_stack = get_package(frame) == "contextlib" and get_package(frame.f_back) == "fsspec"
-        if frame.f_code.co_name in ("__exit__", "__aexit__") and not is_internal_stack:
+        if is_exit_method(frame):
             return find_exception_argument(frame)
     return None
+
+
+def is_exit_method(frame: FrameType) -> bool:
+    """fsspec closes the layers of a file with an `ExitStack` of its own, which never sees the exception."""
+    is_internal_stack = get_package(frame) == "contextlib" and get_package(frame.f_back) == "fsspec"
+    return frame.f_code.co_name in ("__exit__", "__aexit__") and not is_internal_stack
+
+
+def is_leaving_with_block(frame: FrameType) -> bool:
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START"
 
 
 def is_forwarding_exit(frame: FrameType) -> bool:

@@ -1,9 +1,7 @@
 """Blocking file objects for values of any size."""
 
 import asyncio
-import atexit
 import errno
-import functools
 import gc
 import inspect
 import io
@@ -15,12 +13,13 @@ from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, It
 from types import TracebackType
 from typing import TypeVar
 
-from jesper._callers import find_aborting_exception
+from jesper._callers import find_aborting_exception, find_exit_exception
 from jesper._decompressors import list_decompressor_calls
 from jesper._duckdb import is_duckdb_aborting
 from jesper._finalizers import count_running_finalizers
 from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer, get_fork_depth
 from jesper._types import BytesLike, Readable
+from jesper._unsaved_files import check_at_exit, print_unsaved_file, report_unsaved_file
 from jesper.errors import InvalidArgumentError, JesperError
 
 MAX_READ_AHEAD_BYTES = 32 * CHUNK_BYTES
@@ -29,31 +28,13 @@ Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
 _read_buffered_line = io.BufferedReader.readline
-_writers: "weakref.WeakSet[ObjectWriter]" = weakref.WeakSet()
-
-
-class _ExitReporter:
-    """Python does not finalize every object at exit, such as the stream of a log handler."""
-
-    def __del__(self) -> None:
-        for writer in list(_writers):
-            writer._abandon_contents()
-
-
-@functools.cache
-def _register_exit_reporter(fork_depth: int) -> None:
-    """`atexit` releases the reporter after its last handler, which can still close a file.
-
-    A child of `multiprocessing` drops the handlers of its parent, so each `fork_depth` has its own reporter.
-    """
-    atexit.register(id, _ExitReporter())
 
 
 class ObjectReader(io.BufferedReader):
     """A seekable binary file with the bytes of the version `info`, whatever is written later.
 
-    A read that raises leaves the position unchanged, so it can be repeated. A text wrapper or decompressor drops
-    its own buffer then, so under one the reads fail until `seek`.
+    A read that raises leaves the position unchanged. The caller can be a text wrapper or decompressor that drops its
+    own buffer then, so all later reads fail until `seek`. To repeat the read, call `seek(tell())` first.
     """
 
     __slots__ = ("_failed_streams", "_failure", "_line_end", "_lock")
@@ -67,7 +48,6 @@ class ObjectReader(io.BufferedReader):
         # The position after the last iterated line, unless another call has followed. `tell` is slower than a line.
         self._line_end: int | None = None
         self._failure: BaseException | None = None
-        self._has_decompressor = False
         # The members of an archive share this file and seek before each read, so each has its own failure.
         self._failed_streams: weakref.WeakSet[object] = weakref.WeakSet()
 
@@ -102,12 +82,15 @@ class ObjectReader(io.BufferedReader):
 
     def __next__(self) -> bytes:
         with self._lock:
+            if self._failure is not None:
+                raise create_earlier_failure_error() from self._failure
             position = self._line_end or self.tell()
             try:
                 line = _read_buffered_line(self)
                 self._line_end = position + len(line)
-            except BaseException:
+            except BaseException as error:
                 self.seek(position)
+                self._failure = error
                 raise
         if not line:
             raise StopIteration
@@ -125,15 +108,14 @@ class ObjectReader(io.BufferedReader):
             if self._failure is not None or (
                 self._failed_streams and any(stream in self._failed_streams for stream, _ in list_decompressor_calls())
             ):
-                raise JesperError("an earlier read failed; call seek, or open the file again") from self._failure
+                raise create_earlier_failure_error() from self._failure
             position, self._line_end = self.tell(), None
             try:
                 return read(argument)
             except BaseException as error:
                 self.seek(position)
                 self._failed_streams.update(stream for stream, _ in list_decompressor_calls())
-                if self._has_decompressor or list_text_wrappers(self):
-                    self._failure = error
+                self._failure = error
                 raise
 
 
@@ -141,8 +123,9 @@ class ObjectWriter(io.BufferedIOBase):
     """A binary file whose contents become one version when it is closed. `saved` is then that version.
 
     Only the program's `close`, also in an `except` or `finally` block, or the normal end of a `with` block saves it.
-    It saves nothing if a write fails, or if its own or a wrapper's `with` block raises. If it is dropped, or closed
-    only by a finalizer, it saves nothing and names its address on standard error.
+    It saves nothing if a write fails, or if any context manager closes it because its `with` block has raised. If it
+    is dropped, or closed only by a finalizer, it saves nothing, names its address on standard error, and turns the
+    exit status 0 of the process into 1.
     After a failed `write` or `close`, every `close` raises that error again. The `close` of a discarded file raises
     too. Threads can share it.
     """
@@ -165,8 +148,11 @@ class ObjectWriter(io.BufferedIOBase):
         self._is_abandoned = False
         self._is_discarded = False
         self._is_aborted = False
-        _writers.add(self)
-        _register_exit_reporter(self._fork_depth)
+        # A context manager can save a file that it has opened itself, such as a report of this exception.
+        self._initial_error = sys.exception()
+        # Why the file is not saved, while the program may not have seen the exception.
+        self._unreported_reason: str | None = None
+        check_at_exit(self)
 
     def writable(self) -> bool:
         return True
@@ -198,7 +184,7 @@ class ObjectWriter(io.BufferedIOBase):
     def discard(self) -> None:
         """Closes the file without saving it."""
         self._is_discarded |= self._writer is not None
-        self._writer = None
+        self._writer = self._unreported_reason = None
         super().close()
 
     def __exit__(
@@ -222,25 +208,35 @@ class ObjectWriter(io.BufferedIOBase):
         if (thread_id := threading.get_ident()) in self._finalizing_thread_ids:
             self._finalizing_thread_ids.remove(thread_id)
             return True
-        return self._is_abandoned or count_running_finalizers() > self._initial_finalizer_count or is_duckdb_aborting()
+        return self._is_abandoned or count_running_finalizers() > self._initial_finalizer_count
 
     def _close_explicitly(self) -> None:
-        if self._failure is None and (error := find_aborting_exception()) is not None:
+        if is_duckdb_aborting():
+            self.discard()
+        elif self._failure is None and (error := find_aborting_exception()) is not None:
             self._abort_upload(error)
+        elif self._failure is None and (error := find_exit_exception()) not in (None, self._initial_error):
+            self._abort_upload(error, can_be_suppressed=True)
         else:
             self._save_contents()
             self._require_not_discarded()
 
+    def _has_unsaved_contents(self) -> bool:
+        return self._writer is not None
+
     def _abandon_contents(self) -> None:
         """The file stays open, so that the finalizers of its wrappers can write their trailers without an error."""
-        if self._writer is not None and not self._is_abandoned and self._fork_depth == get_fork_depth():
+        if self._is_abandoned or self._fork_depth != get_fork_depth():
+            return
+        if self._unreported_reason is not None or self._has_unsaved_contents():
             self._is_abandoned = True
-            report_unsaved_file(self.address, "the program never closed it; use `with` or call `close`")
+            reason = self._unreported_reason or "the program never closed it; use `with` or call `close`"
+            report_unsaved_file(self.address, reason)
 
     def _require_own_process(self) -> None:
         if self._fork_depth != get_fork_depth():
-            # The finalizer of a text wrapper ignores the exception.
-            report_unsaved_file(self.address, "a forked process cannot write its parent's file", " by this process")
+            # The finalizer of a text wrapper ignores the exception. Its bytes can be those of the parent.
+            print_unsaved_file(self.address, "a forked process cannot write its parent's file", " by this process")
             raise InvalidArgumentError(f"{self.address!r} belongs to a parent process; open it again after a fork")
 
     def _save_contents(self) -> None:
@@ -263,8 +259,10 @@ class ObjectWriter(io.BufferedIOBase):
         if self._is_discarded:
             raise JesperError(f"{self.address!r} is not saved, because it was discarded before this `close`")
 
-    def _abort_upload(self, error: BaseException | None) -> None:
+    def _abort_upload(self, error: BaseException | None, can_be_suppressed: bool = False) -> None:
         if self._writer is None:
+            if not can_be_suppressed:
+                self._unreported_reason = None
             return
         self._is_aborted = True
         self._discard_with_wrappers()
@@ -275,8 +273,14 @@ class ObjectWriter(io.BufferedIOBase):
                 report_unsaved_file(self.address, reason)
         else:
             error.add_note(f"{self.address!r} is not saved, because {reason}")
+            self._unreported_reason = reason if can_be_suppressed else None
 
     def _record_failure(self, error: BaseException) -> None:
+        # Python ignores the exception of a finalizer or an exit handler.
+        is_exiting = threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
+        is_ignored = is_exiting or count_running_finalizers() > self._initial_finalizer_count
+        if is_ignored and self._failure is None and not self._is_abandoned and self._fork_depth == get_fork_depth():
+            report_unsaved_file(self.address, f"{type(error).__name__} was raised in a finalizer or at exit")
         self._failure = error
         self._discard_with_wrappers()
 
@@ -372,9 +376,8 @@ def list_text_wrappers(file: io.IOBase) -> list[io.TextIOWrapper]:
     return [layer for layer in layers if issubclass(type(layer), io.TextIOWrapper)]
 
 
-def report_unsaved_file(address: str, reason: str, scope: str = "") -> None:
-    """A warning could be filtered out, and would be shown only once for each address."""
-    print(f"jesper: {address!r} is not saved{scope}, because {reason}", file=sys.stderr, flush=True)
+def create_earlier_failure_error() -> JesperError:
+    return JesperError("an earlier read failed; call seek, or open the file again")
 
 
 def iterate_pieces(source: Readable | Iterable[BytesLike]) -> Iterator[BytesLike]:

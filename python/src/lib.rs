@@ -7,6 +7,7 @@ mod arguments;
 mod batch;
 mod connection;
 mod error;
+mod exit_status;
 mod jobs;
 mod listing;
 mod native_stack;
@@ -30,6 +31,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        exit_status::{has_exit_failure, set_exit_failure},
         jobs::{Jobs, Manifest},
         native_stack::{
             find_library_path, find_symbol_name, is_collecting_cycles, list_destructors,
@@ -53,6 +55,7 @@ mod _native {
 
     #[pymodule_init]
     fn initialize_module(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::exit_status::register_exit_handler()?;
         Ok(crate::runtime::register_fork_handler()?)
     }
 }

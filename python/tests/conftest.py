@@ -1,6 +1,7 @@
 """Fixtures: dev pools of real node processes, run from the binary in $JESPER_BINARY."""
 
 import contextlib
+import gc
 import json
 import os
 import signal
@@ -69,6 +70,15 @@ def paused_pool(tmp_path_factory):
 @pytest.fixture(autouse=True)
 def default_config(monkeypatch, pool):
     monkeypatch.setenv("JESPER_CONFIG", str(pool.client_config))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def reset_exit_status():
+    """Tests drop unsaved files on purpose, which would otherwise make pytest exit with 1."""
+    yield
+    gc.collect()
+    jesper._unsaved_files._abandon_pending_outputs()
+    jesper._native.set_exit_failure(False)
 
 
 @pytest.fixture(scope="session")

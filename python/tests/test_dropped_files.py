@@ -41,6 +41,16 @@ def open_parquet():
     writer = pyarrow.parquet.ParquetWriter(sys.argv[1], table.schema, filesystem=filesystem)
     writer.write_table(table)
     return writer
+def start_transaction():
+    filesystem = fsspec.filesystem("jesper", timeout=60)
+    filesystem.start_transaction()
+    return filesystem
+def open_cached(mode):
+    return fsspec.filesystem("simplecache", fs=fsspec.filesystem("jesper", timeout=60)).open(sys.argv[1], mode)
+class SuppressingManager(contextlib.closing):
+    def __exit__(self, *details):
+        self.thing.close()
+        return True
 def open_gzip():
     from pyarrow.fs import FSSpecHandler, PyFileSystem
     return PyFileSystem(FSSpecHandler(fsspec.filesystem("jesper", timeout=60))).open_output_stream(sys.argv[1], "gzip")
@@ -167,22 +177,31 @@ def test_a_dropped_file_is_not_saved(client, root, capsys, name, cause):
 @pytest.mark.parametrize(
     ("program", "exit_status"),
     [
-        ("file = open_file(); file.write('new')", 0),
-        ("file = open_file('wb'); file.write(b'new')", 0),
-        ("file = open_file(compression='gzip'); file.write('new')", 0),
-        ("file = open_file(); file.write('new'); weakref.finalize(open_file, file.close)", 0),
-        ("logging.basicConfig(stream=open_file()); logging.error('new')", 0),
-        ("threading.Thread(target=lambda file: threading.Event().wait(), args=[open_file()], daemon=True).start()", 0),
-        ("def main():\n file = open_file(); file.write('new'); sys.exit(0)\nmain()", 0),
-        ("writer = open_parquet()", 0),
-        ("stream = open_gzip(); stream.write(b'new')", 0),
-        ("try: write_rows()\nexcept KeyError as error: errors = [error]", 0),
-        ("try: write_rows()\nexcept KeyError: sys.exit(0)", 0),
-        ("threading.excepthook = id; threading.Thread(target=write_rows).start()", 0),
-        ("with fsspec.filesystem('jesper', timeout=60).transaction, contextlib.suppress(KeyError): write_rows()", 0),
-        ("with open_file() as file: file.write('new'); sys.exit(0)", 0),
-        ("if not os.fork(): file = open_file(); file.write('new'); sys.exit(0)\nos.wait()", 0),
-        ("from concurrent.futures import ThreadPoolExecutor; future = ThreadPoolExecutor().submit(write_rows)", 0),
+        ("file = open_file(); file.write('new')", 1),
+        ("file = open_file('wb'); file.write(b'new')", 1),
+        ("file = open_file(compression='gzip'); file.write('new')", 1),
+        ("file = open_file(); file.write('new'); weakref.finalize(open_file, file.close)", 1),
+        ("logging.basicConfig(stream=open_file()); logging.error('new')", 1),
+        ("threading.Thread(target=lambda file: threading.Event().wait(), args=[open_file()], daemon=True).start()", 1),
+        ("def main():\n file = open_file(); file.write('new'); sys.exit(0)\nmain()", 1),
+        ("writer = open_parquet()", 1),
+        ("stream = open_gzip(); stream.write(b'new')", 1),
+        ("try: write_rows()\nexcept KeyError as error: errors = [error]", 1),
+        ("try: write_rows()\nexcept KeyError: sys.exit(0)", 1),
+        ("threading.excepthook = id; threading.Thread(target=write_rows).start()", 1),
+        ("with fsspec.filesystem('jesper', timeout=60).transaction, contextlib.suppress(KeyError): write_rows()", 1),
+        ("with open_file() as file: file.write('new'); sys.exit(0)", 1),
+        ("if not os.fork(): file = open_file(); file.write('new'); sys.exit(0)\nsys.exit(os.wait()[1] >> 8)", 1),
+        ("file = open_file(); file.write('new'); os._exit(0)", 1),
+        ("file = open_file(); file.write('new'); os._exit(3)", 3),
+        ("file = open_file(); file.write('new'); sys.exit(256)", 1),
+        ("filesystem = start_transaction(); filesystem.pipe(sys.argv[1], b'new')", 1),
+        ("filesystem = start_transaction(); filesystem.write_text(sys.argv[1], 'new')", 1),
+        ("file = jesper.Client(timeout=60).open_writer(sys.argv[1], if_absent=True); atexit.register(file.close)", 1),
+        ("with SuppressingManager(open_file('wb')): raise KeyError", 1),
+        ("file = open_cached('r+b'); file.write(b'new')", 1),
+        ("file = open_cached('a'); file.write('new')", 1),
+        ("from concurrent.futures import ThreadPoolExecutor; future = ThreadPoolExecutor().submit(write_rows)", 1),
         ("write_rows()", 1),
         ("csv.writer(open_file()).writerows(generate_rows())", 1),
         ("open_gzip().write({}['missing'])", 1),
@@ -202,7 +221,7 @@ def test_a_file_in_a_deep_stored_traceback_is_not_saved(client, root):
         "for depth in range(40, 50):\n try: call_nested(depth)\n"
         " except KeyError as error: errors = [error]\n del errors"
     )
-    value, stderr = run_program(client, f"{root}/a", program)
+    value, stderr = run_program(client, f"{root}/a", program, 1)
     assert (value, stderr.count("is not saved")) == (b"old", 10)
 
 
@@ -218,6 +237,72 @@ def test_a_file_in_a_deep_stored_traceback_is_not_saved(client, root):
 )
 def test_a_closed_file_is_saved_without_a_message(client, root, program):
     assert run_program(client, f"{root}/a", program) == (b"new", "")
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "file = open_file('wb'); file.write(b'new'); file.discard()",
+        "file = open_cached('r+b'); file.read()",
+        "with contextlib.suppress(KeyError), open_file() as file: file.writelines(generate_rows())",
+        "with contextlib.suppress(KeyError), open_file() as file:\n with SuppressingManager(file): 1 / 0\n {}['a']",
+        "import duckdb; duckdb.register_filesystem(fsspec.filesystem('jesper', timeout=60))\n"
+        + "rows = \"select case when i < 900000 then i else error('row') end from range(1000000) t(i)\"\n"
+        + "with contextlib.suppress(duckdb.Error): duckdb.sql(f\"copy ({rows}) to 'jesper://{sys.argv[1]}.csv'\")",
+    ],
+    ids=["discard", "unmodified", "handled_exception", "own_with_block", "failed_copy"],
+)
+def test_a_file_that_is_discarded_on_purpose_keeps_the_exit_status(client, root, program):
+    assert run_program(client, f"{root}/a", program) == (b"old", "")
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+@pytest.mark.parametrize("manager_type", ["class", "generator", "async"])
+def test_any_context_manager_saves_nothing_after_an_exception(client, root, manager_type, mode, compression):
+    file = fsspec.filesystem("jesper", timeout=60).open(f"{root}/a", mode, compression=compression)
+
+    def finish_file():
+        file.close()
+
+    class Manager(contextlib.AbstractContextManager, contextlib.AbstractAsyncContextManager):
+        def __exit__(self, *details):
+            finish_file()
+
+        async def __aexit__(self, *details):
+            await asyncio.sleep(0)
+            finish_file()
+
+    @contextlib.contextmanager
+    def close_finally():
+        try:
+            yield
+        finally:
+            finish_file()
+
+    async def raise_in_block():
+        async with Manager() if manager_type == "async" else contextlib.nullcontext():
+            with {"class": Manager, "generator": close_finally, "async": contextlib.nullcontext}[manager_type]():
+                raise KeyError
+
+    with pytest.raises(KeyError, match=f"'{root}/a' is not saved"):
+        asyncio.run(raise_in_block())
+    file.__exit__(KeyError, KeyError(), None)
+    assert list(client.list(f"{root}/")) == []
+
+
+def test_a_context_manager_saves_its_report_of_an_exception(client, root):
+    earlier_file = open_text(f"{root}/earlier")
+
+    class Reporter(contextlib.AbstractContextManager):
+        def __exit__(self, *details):
+            write_data(open_text(f"{root}/own"), "report").close()
+            with earlier_file:
+                earlier_file.write("report")
+
+    with pytest.raises(KeyError), Reporter():
+        raise KeyError
+    assert [client.get(f"{root}/{name}").value for name in ["own", "earlier"]] == [b"report"] * 2
 
 
 @pytest.mark.parametrize(("mode", "prefix"), [("w", ""), ("wb", "b")])
@@ -278,7 +363,7 @@ def test_a_zip_archive_with_an_aborted_member_is_not_saved(client, root, target)
         "opener = fsspec.open(f'zip://member::jesper://{sys.argv[1]}', 'w', jesper={'timeout': 60}, zip={'mode': 'w'})"
         f"\nwith contextlib.suppress(KeyError), {target} as file: file.writelines(generate_rows())"
     )
-    value, stderr = run_program(client, f"{root}/a", program)
+    value, stderr = run_program(client, f"{root}/a", program, 1)
     assert (value, stderr.count(f"'{root}/a' is not saved")) == (b"old", 1)
 
 

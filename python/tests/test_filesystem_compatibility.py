@@ -34,21 +34,11 @@ def open_file(request, client, filesystem, root):
 
 
 def test_an_explicit_close_saves_in_an_exception_handler(open_file, filesystem, root):
-    @contextlib.contextmanager
-    def close_after_error(file):
-        try:
-            yield
-        except KeyError:
-            file.close()
-
     file = open_file().__enter__()
     try:
         raise StopIteration
     except StopIteration:
         file.close()
-    filesystem.rm(f"{root}/a")
-    with close_after_error(open_file().__enter__()):
-        raise KeyError
     assert filesystem.exists(f"{root}/a")
 
 
@@ -241,10 +231,13 @@ def test_a_failed_readline_keeps_its_position(client, root, monkeypatch):
         with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
             patch.setattr(file.raw, "readinto", lambda buffer: 1 / 0)
             next(file)
+        with pytest.raises(jesper.JesperError, match="call seek"):
+            next(file)
+        file.seek(file.tell())
         assert list(file) == [b"4" * 100_000]
 
 
-@pytest.mark.parametrize(("action", "expected"), [("forward", b"old"), ("close", b"new"), ("omit", b"new")])
+@pytest.mark.parametrize(("action", "expected"), [("forward", b"old"), ("close", b"old"), ("omit", b"old")])
 def test_a_forwarded_exception_discards_a_text_file(client, root, action, expected):
     class FileProxy(contextlib.AbstractContextManager):
         def __exit__(self, *details):

@@ -103,6 +103,9 @@ def test_a_failed_read_keeps_its_position(read):
     errors.append(TimeoutError())
     with pytest.raises(TimeoutError):
         read(reader)
+    with pytest.raises(jesper.JesperError, match="call seek"):
+        read(reader)
+    reader.seek(reader.tell())
     assert (read(reader), reader.tell()) == (read(expected), expected.tell())
 
 

@@ -9,11 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import fsspec
+import numpy
 import pandas
 import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet
 import pytest
+import zarr
 from fsspec.implementations.dirfs import DirFileSystem
 
 import jesper
@@ -164,3 +166,49 @@ def test_a_dataset_stays_on_its_version(client, root):
     for old_dataset in [dataset, pickle.loads(pickle.dumps(dataset))]:
         with pytest.raises(jesper.JesperError, match="has changed"):
             old_dataset.to_table()
+
+
+@pytest.fixture(params=["jesper", "simplecache"])
+def range_filesystem(request):
+    filesystem = fsspec.filesystem("jesper", timeout=60, skip_instance_cache=True)
+    return filesystem if request.param == "jesper" else fsspec.filesystem("simplecache", fs=filesystem)
+
+
+def call_after_first_range(monkeypatch, filesystem, function):
+    functions, original = [function], type(filesystem)._cat_file
+
+    async def read_range(self, path, start=None, end=None, **options):
+        value = await original(self, path, start, end, **options)
+        if functions and start is not None:
+            functions.pop()()
+        return value
+
+    monkeypatch.setattr(type(filesystem), "_cat_file", read_range)
+
+
+def test_cat_ranges_mixes_no_versions(client, root, range_filesystem, monkeypatch):
+    path = f"{root}/a"
+    client.put(path, b"11")
+    call_after_first_range(monkeypatch, range_filesystem, lambda: client.put(path, b"22"))
+    with pytest.raises(jesper.JesperError, match="has changed"):
+        range_filesystem.cat_ranges([path] * 2, [0, 1], [1, 2], batch_size=1, on_error="raise")
+    assert range_filesystem.cat_ranges([path] * 2, [0, 1], [1, 2]) == [b"2", b"2"]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("prefix", ["", "simplecache::"])
+def test_the_chunks_of_a_zarr_shard_have_the_version_of_its_index(client, root, monkeypatch, prefix, is_deleted):
+    """A shard omits the chunks that contain only fill values, so the new shard has other offsets."""
+    values = {"a": numpy.array([0, 0, 1, 2, 3, 4]), "b": numpy.array([5, 6, 7, 8, 9, 10])}
+    for name, data in values.items():
+        options = {"chunks": (2,), "shards": (6,), "compressors": None, "storage_options": {"timeout": 60}}
+        zarr.create_array(f"jesper://{root}/{name}", data=data, **options)
+    options = {"jesper": {"timeout": 60}} if prefix else {"timeout": 60}
+    array = zarr.open_array(f"{prefix}jesper://{root}/a", mode="r", storage_options=options)
+    new_shard, path = client.get(f"{root}/b/c/0").value, f"{root}/a/c/0"
+    call_after_first_range(
+        monkeypatch, array.store.fs, lambda: client.delete(path) if is_deleted else client.put(path, new_shard)
+    )
+    with pytest.raises(jesper.JesperError, match="has changed"):
+        array[2:6]
+    assert list(array[2:6]) == ([0] * 4 if is_deleted else [7, 8, 9, 10])

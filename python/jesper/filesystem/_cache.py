@@ -26,6 +26,7 @@ from jesper.filesystem._base import BaseFileSystem, convert_read_errors
 from jesper.filesystem._filesystem import JesperFileSystem
 from jesper.filesystem._local_writer import LocalWriter
 from jesper.filesystem._paths import PathParts
+from jesper.filesystem._range_reads import get_range_versions
 
 WRITABLE_MODES = {"wb", "xb", "ab", "w+b", "x+b", "a+b", "r+b", "wb+", "xb+", "ab+", "rb+"}
 # It distinguishes these directories from the other entries of `cache_storage`.
@@ -132,12 +133,15 @@ class CachedFileSystem(JesperFileSystem):
     ) -> bytes:
         def read_range() -> bytes:
             with self._open_copy(path, version) as file, convert_read_errors(None):
+                versions.require_same_version(parts, file.value_id)
                 offsets = range(file.seek(0, os.SEEK_END))[start:end]
                 file.seek(offsets.start)
                 return file.read(len(offsets))
 
         self._require_own_snapshot(options)
-        return await asyncio.to_thread(read_range)
+        parts, versions = self._parse_path(path), get_range_versions(start, end)
+        with versions.convert_deletion(parts):
+            return await asyncio.to_thread(read_range)
 
     def _open_copy(self, path: str, version: int | None) -> LocalCopy:
         path, parts = self._strip_protocol(path), self._parse_path(path)

@@ -15,11 +15,13 @@ from fsspec.compression import compr, register_compression
 
 from jesper._native import Writer
 from jesper._types import BytesLike
-from jesper.errors import ConflictError, JesperError
-from jesper.files import ObjectReader, ObjectWriter, report_unsaved_file
+from jesper._unsaved_files import report_unsaved_file
+from jesper.errors import ConflictError
+from jesper.files import ObjectWriter, create_earlier_failure_error
 
 # The order of a transaction's commits. A file takes a new number when it is closed.
 sequence_numbers = itertools.count()
+UNFINISHED_TRANSACTION_REASON = "the program never ended its transaction"
 
 
 class TransactionalWriter(ObjectWriter):
@@ -44,6 +46,11 @@ class TransactionalWriter(ObjectWriter):
         if writer is not None:
             with convert_conflict(self.path) if "x" in self.mode else contextlib.nullcontext():
                 super()._finish_upload(writer)
+
+    def _abandon_contents(self) -> None:
+        if self._closed_writer is not None:
+            self._unreported_reason = UNFINISHED_TRANSACTION_REASON
+        super()._abandon_contents()
 
     def _finish_upload(self, writer: Writer) -> None:
         self._closed_writer, self.sequence_number = writer, next(sequence_numbers)
@@ -128,8 +135,6 @@ class ClosingCodec:
     codec: Callable[..., Any]
 
     def __call__(self, file: object, *arguments: Any, **options: Any) -> Any:
-        if isinstance(file, ObjectReader):
-            file._has_decompressor = True
         compressor = self.codec(file, *arguments, **options)
         return CompressedWriter(compressor, file) if isinstance(file, ObjectWriter) else compressor
 
@@ -172,7 +177,7 @@ class TextFile(io.TextIOWrapper):
 
     def _read_text(self, read: Callable[[Any], str], size: int | None) -> str:
         if self._read_failure is not None:
-            raise JesperError("an earlier read failed; call seek, or open the file again") from self._read_failure
+            raise create_earlier_failure_error() from self._read_failure
         try:
             return read(size)
         except BaseException as error:

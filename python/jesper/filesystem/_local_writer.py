@@ -8,6 +8,7 @@ import uuid
 
 from jesper._native import CHUNK_BYTES, Reader, Writer, get_fork_depth
 from jesper._types import BytesLike
+from jesper.files import list_text_wrappers
 from jesper.filesystem._files import TransactionalWriter
 
 
@@ -74,6 +75,18 @@ class LocalWriter(TransactionalWriter):
     def __del__(self) -> None:
         super().__del__()
         self._remove_local_file()
+
+    def _has_unsaved_contents(self) -> bool:
+        """A text wrapper or a compressor can hold bytes that it has not written yet."""
+        if not super()._has_unsaved_contents():
+            return False
+        if self._unmodified_digest is None or self.compressor is not None or list_text_wrappers(self):
+            return True
+        if self._file.closed:
+            return False
+        # At exit, a temporary `cache_storage` has been removed already.
+        self._file.seek(0)
+        return self._unmodified_digest != hashlib.file_digest(self._file, "sha256").digest()
 
     def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
         if view.nbytes:

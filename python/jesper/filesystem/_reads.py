@@ -13,6 +13,7 @@ from jesper.errors import NotFoundError
 from jesper.filesystem._base import convert_read_errors, require_snapshot_data, warn_if_stale
 from jesper.filesystem._paths import PathParts, Paths
 from jesper.filesystem._patterns import PatternCalls, select_path_syntax
+from jesper.filesystem._range_reads import get_range_versions, group_ranges
 
 
 class ReadCalls(PatternCalls):
@@ -37,11 +38,16 @@ class ReadCalls(PatternCalls):
     ) -> bytes:
         self._require_own_snapshot(options)
         parts = self._parse_path(path)
-        address = self._require_readable(parts, version)
-        with convert_read_errors(parts.snapshot):
+        address, versions = self._require_readable(parts, version), get_range_versions(start, end)
+        with versions.convert_deletion(parts), convert_read_errors(parts.snapshot):
             result = await self.client.get(address, start=start, end=end, version=version, snapshot=parts.snapshot)
+        versions.require_same_version(parts, result.version)
         warn_if_stale(result)
         return result.value
+
+    async def _cat_ranges(self, *arguments: Any, **options: Any) -> Any:
+        with group_ranges():
+            return await super()._cat_ranges(*arguments, **options)
 
     async def _get(self, rpath: Paths, lpath: Paths, *arguments: Any, **options: Any) -> Any:
         self._require_own_snapshot(options)

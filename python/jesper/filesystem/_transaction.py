@@ -12,9 +12,15 @@ from fsspec.asyn import _run_coros_in_chunks, get_loop, sync
 from fsspec.transaction import Transaction
 
 from jesper._event_loop import run_operation
-from jesper._native import Operation, Saved, StagedWrite
+from jesper._native import Operation, Saved, StagedWrite, get_fork_depth
+from jesper._unsaved_files import check_at_exit, report_unsaved_file
 from jesper.errors import InvalidArgumentError, JesperError
-from jesper.filesystem._files import TransactionalWriter, discard_open_writers, sequence_numbers
+from jesper.filesystem._files import (
+    UNFINISHED_TRANSACTION_REASON,
+    TransactionalWriter,
+    discard_open_writers,
+    sequence_numbers,
+)
 
 _current_batch: ContextVar[object] = ContextVar("current_batch", default=None)
 
@@ -106,6 +112,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
         _entered_transactions.set((*_entered_transactions.get(), self))
 
     def add_change(self, change: KeyChange) -> None:
+        check_at_exit(self)
         self.files.append(change)
         self.changes.existence_by_address[change.address] = not change.is_deletion
         if self.fs is None:
@@ -120,6 +127,13 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
         queue, self.files = self.files, deque()
         self._complete_entries(list(queue), commit)
 
+    def _abandon_contents(self) -> None:
+        """A file that `open` has returned reports itself."""
+        if self._fork_depth == get_fork_depth():
+            queue, self.files = self.files, deque()
+            for address in sorted({entry.address for entry in queue if isinstance(entry, KeyChange)}):
+                report_unsaved_file(address, UNFINISHED_TRANSACTION_REASON)
+
     def _complete_entries(self, entries: list[Any], commit: bool) -> None:
         try:
             if commit:
@@ -132,6 +146,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
     def _reset_state(self) -> None:
         self.files = deque()
         self.changes = DeferredChanges()
+        self._fork_depth = get_fork_depth()
         self._depth = 0
         self._has_failed = False
 

@@ -9,7 +9,7 @@ from regressions.harness.pool import Pool
 ADDRESS = "lab-00:raw/a"
 
 
-def check_program(program, is_control, permissions="read,write", expected="new"):
+def check_program(program, is_control, permissions="read,write", expected="new", exit_code=0):
     with Pool(timeout="60s") as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
@@ -19,7 +19,7 @@ def check_program(program, is_control, permissions="read,write", expected="new")
         source = f"import contextlib, fsspec, jesper\nPATH, IS_CONTROL = {ADDRESS!r}, {is_control}\n{program}"
         options = {"timeout": 120, "cwd": pool.root, "env": environment, "stderr": subprocess.PIPE, "text": True}
         result = subprocess.run([sys.executable, "-c", source], check=False, **options)
-        assert result.returncode == 0, result.stderr
+        assert result.returncode == exit_code, result.stderr
         assert (answer := pool.get_value(ADDRESS, None, "60s")) == (0, expected), answer
         return result.stderr
 
@@ -34,14 +34,14 @@ write_row("new")
 if IS_CONTROL:
     file.close()
 """
-    stderr = check_program(program, is_control, expected="new" if is_control else "old")
+    stderr = check_program(program, is_control, expected="new" if is_control else "old", exit_code=int(not is_control))
     assert (f"{ADDRESS!r} is not saved" in stderr) != is_control, stderr
 
 
 def test_write_only_user_loses_file_at_exit(is_control):
     """The loss is reported. The control closes the file."""
     program = 'file = fsspec.filesystem("jesper").open(PATH, "w")\nfile.write("new")\nif IS_CONTROL: file.close()'
-    stderr = check_program(program, is_control, "write", expected="new" if is_control else "old")
+    stderr = check_program(program, is_control, "write", "new" if is_control else "old", exit_code=int(not is_control))
     assert (f"{ADDRESS!r} is not saved" in stderr) != is_control, stderr
 
 
@@ -59,7 +59,7 @@ def main():
 {later_write}
 main()
 """
-    stderr = check_program(program, is_control, "read,write" if is_control else "write")
+    stderr = check_program(program, is_control, "read,write" if is_control else "write", exit_code=1)
     assert stderr.count(f"{ADDRESS!r} is not saved") == 1, stderr
 
 
