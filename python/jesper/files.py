@@ -14,7 +14,7 @@ from types import TracebackType
 from typing import TypeVar
 
 from jesper._callers import find_aborting_exception, find_exit_exception
-from jesper._decompressors import list_decompressor_calls
+from jesper._decompressors import has_unwound_stream, is_called_by_extension, list_decompressor_calls
 from jesper._duckdb import is_duckdb_aborting
 from jesper._finalizers import count_running_finalizers
 from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer, get_fork_depth
@@ -33,8 +33,8 @@ _read_buffered_line = io.BufferedReader.readline
 class ObjectReader(io.BufferedReader):
     """A seekable binary file with the bytes of the version `info`, whatever is written later.
 
-    A read that raises leaves the position unchanged. The caller can be a text wrapper or decompressor that drops its
-    own buffer then, so all later reads fail until `seek`. To repeat the read, call `seek(tell())` first.
+    A read that raises leaves the position unchanged, so it can be repeated. A stream on top of this file, such as a
+    text wrapper or decompressor, drops its own buffer then, so under one the reads fail until `seek`.
     """
 
     __slots__ = ("_failed_streams", "_failure", "_line_end", "_lock")
@@ -48,6 +48,8 @@ class ObjectReader(io.BufferedReader):
         # The position after the last iterated line, unless another call has followed. `tell` is slower than a line.
         self._line_end: int | None = None
         self._failure: BaseException | None = None
+        self._is_failure_repeatable = False
+        self._has_decompressor = False
         # The members of an archive share this file and seek before each read, so each has its own failure.
         self._failed_streams: weakref.WeakSet[object] = weakref.WeakSet()
 
@@ -83,14 +85,13 @@ class ObjectReader(io.BufferedReader):
     def __next__(self) -> bytes:
         with self._lock:
             if self._failure is not None:
-                raise create_earlier_failure_error() from self._failure
+                self._require_repeatable_failure(self._failure)
             position = self._line_end or self.tell()
             try:
                 line = _read_buffered_line(self)
                 self._line_end = position + len(line)
             except BaseException as error:
-                self.seek(position)
-                self._failure = error
+                self._record_failure(error, position)
                 raise
         if not line:
             raise StopIteration
@@ -105,18 +106,29 @@ class ObjectReader(io.BufferedReader):
     def _read_atomically(self, read: Callable[[Argument], Result], argument: Argument) -> Result:
         """After an exception, `BufferedReader` drops the bytes that it has collected and stays past them."""
         with self._lock:
-            if self._failure is not None or (
-                self._failed_streams and any(stream in self._failed_streams for stream, _ in list_decompressor_calls())
-            ):
-                raise create_earlier_failure_error() from self._failure
+            if self._failure is not None:
+                self._require_repeatable_failure(self._failure)
+            if self._failed_streams and any(stream in self._failed_streams for stream, _ in list_decompressor_calls()):
+                raise create_earlier_failure_error()
             position, self._line_end = self.tell(), None
             try:
                 return read(argument)
             except BaseException as error:
-                self.seek(position)
-                self._failed_streams.update(stream for stream, _ in list_decompressor_calls())
-                self._failure = error
+                self._record_failure(error, position)
                 raise
+
+    def _record_failure(self, error: BaseException, position: int) -> None:
+        self.seek(position)
+        self._failure, self._is_failure_repeatable = error, False
+        self._failed_streams.update(stream for stream, _ in list_decompressor_calls())
+        has_wrapper = any(issubclass(type(layer), io.IOBase) for layer in gc.get_referrers(self))
+        self._is_failure_repeatable = not (self._has_decompressor or has_wrapper or is_called_by_extension())
+
+    def _require_repeatable_failure(self, failure: BaseException) -> None:
+        if not self._is_failure_repeatable or has_unwound_stream(failure):
+            self._is_failure_repeatable = False
+            raise create_earlier_failure_error() from failure
+        self._failure = None
 
 
 class ObjectWriter(io.BufferedIOBase):

@@ -231,9 +231,6 @@ def test_a_failed_readline_keeps_its_position(client, root, monkeypatch):
         with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
             patch.setattr(file.raw, "readinto", lambda buffer: 1 / 0)
             next(file)
-        with pytest.raises(jesper.JesperError, match="call seek"):
-            next(file)
-        file.seek(file.tell())
         assert list(file) == [b"4" * 100_000]
 
 

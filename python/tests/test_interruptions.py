@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import fsspec
 import numpy
+import pyarrow
 import pytest
 
 import jesper
@@ -103,10 +104,57 @@ def test_a_failed_read_keeps_its_position(read):
     errors.append(TimeoutError())
     with pytest.raises(TimeoutError):
         read(reader)
-    with pytest.raises(jesper.JesperError, match="call seek"):
-        read(reader)
-    reader.seek(reader.tell())
     assert (read(reader), reader.tell()) == (read(expected), expected.tell())
+
+
+class LibraryStream:
+    def __init__(self, file):
+        self.file = file
+
+    def read(self, size):
+        return self.file.read(size // 2) + self.file.read(size // 2)
+
+
+class RetryingStream(LibraryStream):
+    def read(self, size):
+        try:
+            return self.file.read(size)
+        except TimeoutError:
+            return self.file.read(size)
+
+
+def open_failing_reader(value):
+    """Its first request beyond the first chunk fails."""
+    errors = [TimeoutError()]
+
+    def read_range(start, end):
+        if errors and end > MIB:
+            raise errors.pop()
+        return SimpleNamespace(wait=lambda: value[start:end])
+
+    info = SimpleNamespace(address="lab-00:raw/a", size=len(value))
+    return ObjectReader(SimpleNamespace(info=info, read_range=read_range))
+
+
+@pytest.mark.parametrize(
+    "open_stream",
+    [LibraryStream, io.BufferedReader, lambda file: pyarrow.BufferedInputStream(pyarrow.PythonFile(file, "r"), 100)],
+    ids=["python", "io", "native"],
+)
+def test_any_stream_fails_until_a_seek(large_value, open_stream):
+    reader = open_failing_reader(large_value)
+    stream = open_stream(reader)
+    with pytest.raises(TimeoutError):
+        stream.read(2 * MIB)
+    for _ in range(2):
+        with pytest.raises(jesper.JesperError, match="call seek"):
+            stream.read(2 * MIB)
+    reader.seek(0)
+    assert reader.read() == large_value
+
+
+def test_a_stream_can_repeat_its_own_read(large_value):
+    assert RetryingStream(open_failing_reader(large_value)).read(2 * MIB) == large_value[: 2 * MIB]
 
 
 def test_close_repeats_the_failure_of_a_writer(client, root):

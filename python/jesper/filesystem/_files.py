@@ -17,7 +17,7 @@ from jesper._native import Writer
 from jesper._types import BytesLike
 from jesper._unsaved_files import report_unsaved_file
 from jesper.errors import ConflictError
-from jesper.files import ObjectWriter, create_earlier_failure_error
+from jesper.files import ObjectReader, ObjectWriter, create_earlier_failure_error
 
 # The order of a transaction's commits. A file takes a new number when it is closed.
 sequence_numbers = itertools.count()
@@ -135,6 +135,8 @@ class ClosingCodec:
     codec: Callable[..., Any]
 
     def __call__(self, file: object, *arguments: Any, **options: Any) -> Any:
+        if isinstance(file, ObjectReader):
+            file._has_decompressor = True
         compressor = self.codec(file, *arguments, **options)
         return CompressedWriter(compressor, file) if isinstance(file, ObjectWriter) else compressor
 
