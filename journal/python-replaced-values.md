@@ -29,6 +29,7 @@ Only the last was built.
 |---|---|
 | pyarrow | A copy of the `FSSpecHandler`, which each function gets from `_ensure_filesystem`. A dataset keeps it, also through pickling |
 | DuckDB | A statement: the `glob` calls of one thread from one instruction of one frame, until the scan starts. DuckDB's own threads are checked against every running statement, and against the latest one |
+| fastparquet | The `ParquetFile` on the stack. Before that, 8 of 506 reads were wrong |
 | `cat_ranges` | The call |
 | zarr's shards | The asyncio context, from the read of the index on |
 
@@ -44,5 +45,5 @@ I also expected a Python frame per statement, but `execute` is native, and a loo
 
 ## Not covered
 
-- A library that reopens files in Python code, such as fastparquet, and fragments that a program builds on its own `PyFileSystem` with `make_fragment`.
+- Other libraries that reopen files, fastparquet's slices and directories of files, and fragments that a program builds on its own `PyFileSystem` with `make_fragment`.
 - A DuckDB scan that continues on DuckDB's threads after `execute` has returned, has the file closed, and is overtaken by a later statement on that path.

@@ -5,6 +5,7 @@ import io
 import itertools
 import pickle
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
@@ -166,6 +167,24 @@ def test_a_dataset_stays_on_its_version(client, root):
     for old_dataset in [dataset, pickle.loads(pickle.dumps(dataset))]:
         with pytest.raises(jesper.JesperError, match="has changed"):
             old_dataset.to_table()
+
+
+def test_a_file_of_fastparquet_stays_on_its_version(client, root):
+    """The function has the frame of a method of `fastparquet.ParquetFile`, which the tests do not install."""
+
+    def read_file(self):
+        with self.open(self.path, "rb") as file:
+            return file.read()
+
+    method = types.FunctionType(read_file.__code__, {"__name__": "fastparquet.api"})
+    attributes = {"open": fsspec.filesystem("jesper", timeout=60).open, "path": f"{root}/a"}
+    parquet_file = types.SimpleNamespace(**attributes)
+    client.put(f"{root}/a", b"old")
+    assert method(parquet_file) == b"old"
+    client.put(f"{root}/a", b"new")
+    with pytest.raises(jesper.JesperError, match="has changed"):
+        method(parquet_file)
+    assert method(types.SimpleNamespace(**attributes)) == b"new"
 
 
 @pytest.fixture(params=["jesper", "simplecache"])

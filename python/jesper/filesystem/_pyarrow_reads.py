@@ -2,6 +2,7 @@
 
 A dataset, which `read_table` and `pandas.read_parquet` also create, keeps a file's schema and footer, and opens the
 file again for each scan. Each dataset gets its own `FSSpecHandler`, which records the versions that it has opened.
+A `ParquetFile` of fastparquet reopens its file in the same way, and records them itself.
 """
 
 import copy
@@ -12,7 +13,7 @@ from typing import Any
 
 from fsspec.spec import AbstractFileSystem
 
-from jesper._callers import iterate_frames
+from jesper._callers import get_package, iterate_frames
 from jesper.errors import JesperError
 from jesper.filesystem._base import BaseFileSystem
 
@@ -50,11 +51,15 @@ def copy_pool_handler(module: Any, filesystem: Any) -> Any:
 
 def require_dataset_version(address: str, value_id: str) -> None:
     """Raises if a dataset makes this call, and has opened another version of `address` before."""
-    frames = (frame for frame in iterate_frames() if frame.f_globals.get("__name__") == "pyarrow.fs")
-    if (frame := next(frames, None)) is not None:
-        value_ids = getattr(frame.f_locals.get("self"), "_jesper_value_ids", {})
+    for frame in iterate_frames():
+        if (module_name := frame.f_globals.get("__name__")) == "pyarrow.fs":
+            value_ids = getattr(frame.f_locals.get("self"), "_jesper_value_ids", {})
+        elif module_name == "fastparquet.api" and "self" in frame.f_locals:
+            value_ids = vars(frame.f_locals["self"]).setdefault("_jesper_value_ids", {})
+        else:
+            continue
         if value_ids.setdefault(address, value_id) != value_id:
             raise JesperError(
-                f"{address!r} has changed since pyarrow first opened it; "
+                f"{address!r} has changed since {get_package(frame)} first opened it; "
                 "repeat the read with a new dataset, or read a snapshot"
             )
