@@ -10,7 +10,7 @@ use jesper_client::{
 };
 use jesper_local_files::output_file::write_proof_file;
 use jesper_types::wire::Condition;
-use jesper_types::{ClientConfig, LabId, hash_object};
+use jesper_types::{ClientConfig, LabId, RecordHeader, hash_object};
 
 use crate::arguments::{ReadArgument, Slice, create_exclusion_error, define_arguments};
 use crate::batch::{Limiter, StartOrder};
@@ -167,9 +167,12 @@ impl Connection {
     }
 
     /// Names one version in one pool. The header commits to the value, so the name never denotes other bytes.
+    /// It covers only fields that an amendment repeats, so the expiry of an older version does not change it.
     pub fn compute_value_id(&self, info: &jesper_client::ObjectInfo) -> String {
         let pool_id = self.client.records().get_membership().pool_id();
-        hex::encode(hash_object("jesper.python.value", &(pool_id, info.owner, &info.header)))
+        let RecordHeader { key, version, value_hash, metadata, modified_at, .. } = &info.header;
+        let fields = (pool_id, info.owner, key, version, value_hash, metadata, modified_at);
+        hex::encode(hash_object("jesper.python.value", &fields))
     }
 
     /// Returns the versions from `min_version` on, oldest first.
