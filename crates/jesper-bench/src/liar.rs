@@ -21,6 +21,7 @@ use crate::forks::WRITER_FORK_KEY;
 const MAX_CACHED_PAGES: usize = 4096;
 /// The node drops one value in this many.
 const DROP_INTERVAL: u16 = 100;
+const REPORT_REPETITION_COUNT: usize = 7;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,6 +60,10 @@ enum Lie {
     DeniedValues,
     /// As a writer, send one replica a second head, with a wrong root, for each put of the key "forked-by-writer"
     ForkedHeads,
+    /// List each shard seven times in the node's status
+    RepeatedReports,
+    /// The same, and mark each shard as forked
+    RepeatedForkReports,
 }
 
 #[derive(Default)]
@@ -152,6 +157,17 @@ impl Interceptor for Liar {
                 vote.counter = Counter::default();
                 Response::Freshness(vote)
             }
+            (_, Response::Status(mut status)) => {
+                if let lie @ (Lie::RepeatedReports | Lie::RepeatedForkReports) = self.choose_lie() {
+                    status
+                        .shards
+                        .iter_mut()
+                        .for_each(|shard| shard.is_forked |= lie == Lie::RepeatedForkReports);
+                    status.shards = vec![status.shards; REPORT_REPETITION_COUNT].concat();
+                    self.count_lie(lie);
+                }
+                Response::Status(status)
+            }
             (_, response) => response,
         })
     }
@@ -217,7 +233,7 @@ impl Liar {
                     return Response::Refused(Refusal::CatchingUp);
                 }
             }
-            Lie::ForgedReceipts | Lie::ForkedHeads => {}
+            Lie::ForgedReceipts | Lie::ForkedHeads | Lie::RepeatedReports | Lie::RepeatedForkReports => {}
         }
         if page.records != true_records {
             self.count_lie(lie);

@@ -202,6 +202,11 @@ async fn retire_node(
         );
         let client = session.connect(membership).await?;
         let shards = list_dependent_shards(&client, &node).await?;
+        let own_shard_count = shards.iter().filter(|shard| shard.descriptor.owner == node.lab).count();
+        ensure!(
+            own_shard_count == 0,
+            "{own_shard_count} shards of this lab need node {name} as their writer, because they have fewer than four usable replicas or no other node of the lab is up; wait until `jesper status` shows their repair, or add --force if it is destroyed"
+        );
         let (shard_count, owners) = (shards.len(), join_owner_names(&client, &shards));
         ensure!(
             shard_count == 0,

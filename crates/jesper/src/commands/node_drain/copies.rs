@@ -1,139 +1,263 @@
-//! Finds the shards that still need a node's copies. A move's seal does not show that the new replicas have the
+//! Finds the shards that still need a node or a lab. A move's seal does not show that the new replicas have the
 //! data, so a former replica or a learner is needed until other nodes report that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use jesper_client::RecordClient;
-use jesper_types::status::ShardStatus;
-use jesper_types::{Descriptor, KeyRange, LabId, Member, Membership, NodeId, QUORUM_SIZE, Shard, ShardId};
+use jesper_types::status::{NodeStatus, ShardStatus};
+use jesper_types::{Counter, KeyRange, LabId, Membership, NodeId, QUORUM_SIZE, Shard, ShardId};
+
+use crate::commands::status::shard_reports::{Capability, ShardReports};
 
 /// A node that is silent for this long counts as holding no copy, until the next check.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_RECHECK_COUNT: usize = 4;
 const RECHECK_DELAY: Duration = Duration::from_millis(500);
+/// The replicas that hold each saved write.
+const MIN_COPY_COUNT: usize = QUORUM_SIZE - 1;
 
-/// One node's copies, by owner and range start.
-type NodeCopies = BTreeMap<LabId, BTreeMap<Vec<u8>, ShardStatus>>;
-/// Several nodes' copies, by shard.
-type ShardCopies = BTreeMap<ShardId, Vec<(Member, ShardStatus)>>;
+/// Per shard, the counter that its copies must reach. Rechecks keep it, because a busy replica is always behind.
+type RequiredCounters = BTreeMap<ShardId, Option<Counter>>;
 
-/// Returns the shards that still need `node`.
+/// Returns the shards that still need `node`, as a holder of a copy or as their writer.
 pub async fn list_dependent_shards(client: &RecordClient, node: &NodeId) -> Result<Vec<Arc<Shard>>> {
-    let mut shards = check_shards(client, node).await?;
+    let required_counters = &mut RequiredCounters::new();
+    let mut shards = check_node_shards(client, node, required_counters).await?;
     // A shard that splits or moves during a check lacks reports, which must not fail a retirement after a drain.
     for _ in 0..MAX_RECHECK_COUNT {
         if shards.is_empty() || shards.iter().any(|shard| shard.descriptor.has_replica_node(node)) {
             break;
         }
         tokio::time::sleep(RECHECK_DELAY).await;
-        shards = check_shards(client, node).await?;
+        shards = check_node_shards(client, node, required_counters).await?;
     }
     Ok(shards)
 }
 
-/// Counts the shards of which `lab` reports a copy or has a silent replica, while fewer than three replicas in other labs do.
+/// Counts the shards of which `lab` may hold a copy, while fewer than three replicas in other labs hold a current one.
 pub async fn count_shards_dependent_on_lab(client: &RecordClient, lab: LabId) -> Result<usize> {
-    client.refresh_membership().await?;
-    let status_client = client.clone().with_timeout(client.timeout().min(STATUS_TIMEOUT));
-    let membership = client.get_membership();
-    let mut shards = list_other_labs_shards(client, lab).await?;
-    let nodes = membership.list_lab_nodes(&lab);
-    let own_copies = join_all(nodes.iter().map(|node| fetch_node_copies(&status_client, node))).await;
-    let find_own_counter = |shard: &Shard| {
-        let copies = own_copies.iter().flatten();
-        copies.filter_map(|copies| find_overlapping_copy(copies, &shard.descriptor)?.certified_counter).max()
-    };
-    let has_silent_replica = |shard: &Shard| {
-        nodes
-            .iter()
-            .zip(&own_copies)
-            .any(|(node, copies)| copies.is_none() && shard.descriptor.has_replica_node(node))
-    };
-    shards.retain(|shard| find_own_counter(shard).is_some() || has_silent_replica(shard));
-    let replicas = shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node));
-    let holders = replicas.filter(|node| node.lab != lab && !membership.is_retired(node));
-    let copies = fetch_shard_copies(&status_client, holders.collect()).await;
-    let is_dependent = |shard: &&Arc<Shard>| {
-        let required_counter = find_own_counter(shard).max(shard.base().map(|base| base.counter));
-        let copies = copies.get(&shard.id).into_iter().flatten().filter(|(member, copy)| {
-            shard.descriptor.replicas.contains(member) && copy.last_counter >= required_counter
-        });
-        copies.count() + 1 < QUORUM_SIZE
-    };
-    Ok(shards.iter().filter(is_dependent).count())
-}
-
-async fn list_other_labs_shards(client: &RecordClient, lab: LabId) -> Result<Vec<Arc<Shard>>> {
-    let (membership, range) = (client.get_membership(), KeyRange::full());
-    let owners = membership.list_labs().filter(|owner| owner.id != lab);
-    Ok(try_join_all(owners.map(|owner| client.list_shards(owner.id, &range))).await?.concat())
-}
-
-async fn check_shards(client: &RecordClient, node: &NodeId) -> Result<Vec<Arc<Shard>>> {
-    client.refresh_membership().await?;
-    let status_client = client.clone().with_timeout(client.timeout().min(STATUS_TIMEOUT));
-    let membership = client.get_membership();
-    let mut shards = list_other_labs_shards(client, node.lab).await?;
-    // Copies match by range, so an outdated listing cannot hide a shard that has moved to `node`.
-    let own_copies = fetch_node_copies(&status_client, node).await;
-    let find_own_copy = |shard: &Shard| find_overlapping_copy(own_copies.as_ref()?, &shard.descriptor);
-    shards.retain(|shard| match own_copies {
-        Some(_) => shard.descriptor.has_replica_node(node) || find_own_copy(shard).is_some(),
-        None => is_named_in_lineage(client, shard, node),
-    });
-    // An active node with a copy may be about to become a replica.
-    if membership.is_active(node) {
-        return Ok(shards);
+    let required_counters = &mut RequiredCounters::new();
+    let mut shard_count = check_lab_shards(client, lab, required_counters).await?;
+    for _ in 0..MAX_RECHECK_COUNT {
+        if shard_count == 0 {
+            break;
+        }
+        tokio::time::sleep(RECHECK_DELAY).await;
+        shard_count = check_lab_shards(client, lab, required_counters).await?;
     }
-    let awaits_seal = |shard: &Shard| {
-        shard.descriptor.has_replica_node(node) && find_own_copy(shard).is_some_and(|copy| !copy.is_forked)
-    };
-    let checked_shards = shards.iter().filter(|shard| !awaits_seal(shard));
-    let holders = checked_shards.flat_map(|shard| list_possible_holders(&membership, shard));
-    let copies = fetch_shard_copies(&status_client, holders.filter(|other| other != node).collect()).await;
-    shards.retain(|shard| {
-        let copies = copies.get(&shard.id).map_or(&[][..], Vec::as_slice);
-        !has_enough_copies(&membership, shard, node, find_own_copy(shard), copies)
-    });
-    Ok(shards)
+    Ok(shard_count)
 }
 
-/// Returns whether four labs hold all of `shard` that `node` may hold, on nodes that will keep it.
-/// Three could include a liar, and five would let one lab block every drain.
-fn has_enough_copies(
-    membership: &Membership,
-    shard: &Shard,
+async fn check_lab_shards(
+    client: &RecordClient,
+    lab: LabId,
+    required_counters: &mut RequiredCounters,
+) -> Result<usize> {
+    let mut shards = list_current_shards(client, |owner| owner != lab).await?;
+    let mut departure = Departure::query(client, client.get_membership().list_lab_nodes(&lab)).await;
+    shards.retain(|shard| departure.has_silent_node() || departure.holds_commit(shard));
+    departure.query_nodes(client, shards.iter().flat_map(|shard| list_replica_nodes(shard))).await;
+    Ok(shards.iter().filter(|shard| !departure.leaves_three_copies(shard, required_counters)).count())
+}
+
+async fn check_node_shards(
+    client: &RecordClient,
     node: &NodeId,
-    own_copy: Option<&ShardStatus>,
-    copies: &[(Member, ShardStatus)],
-) -> bool {
-    let count_labs = |is_counted: &dyn Fn(&Member, &ShardStatus) -> bool| {
-        let counted = copies.iter().filter(|(member, copy)| is_counted(member, copy));
-        BTreeSet::from_iter(counted.map(|(member, _)| member.node.lab)).len()
-    };
-    // A forked shard cannot seal a move, so learners replace its replicas. One lab's report may be a lie.
-    let is_forked = count_labs(&|_, copy| copy.is_forked) > 1;
-    let is_holder = |member: &Member| match is_forked {
-        true => membership.is_active(&member.node) && member.node.lab != shard.descriptor.owner,
-        false => shard.descriptor.replicas.contains(member),
-    };
-    let own_counter = own_copy.and_then(|copy| copy.certified_counter);
-    let required_counter = own_counter.max(shard.base().map(|base| base.counter));
-    (is_forked || !shard.descriptor.has_replica_node(node))
-        && count_labs(&|member, copy| is_holder(member) && copy.certified_counter >= required_counter)
-            >= QUORUM_SIZE
+    required_counters: &mut RequiredCounters,
+) -> Result<Vec<Arc<Shard>>> {
+    let shards = list_current_shards(client, |_| true).await?;
+    let (mut own_shards, shards): (Vec<_>, Vec<_>) =
+        shards.into_iter().partition(|shard| shard.descriptor.owner == node.lab);
+    let (membership, mut departure) = (client.get_membership(), Departure::query(client, vec![*node]).await);
+    let (mut held_shards, other_shards): (Vec<_>, Vec<_>) =
+        shards.into_iter().partition(|shard| match departure.has_silent_node() {
+            true => is_named_in_lineage(client, shard, node),
+            false => shard.descriptor.has_replica_node(node) || departure.list_copies(shard).next().is_some(),
+        });
+    // An active node with a copy may be about to become a replica.
+    if !membership.is_active(node) {
+        let awaits_seal = |shard: &Shard| {
+            shard.descriptor.has_replica_node(node)
+                && departure.list_copies(shard).any(|copy| !copy.is_forked)
+        };
+        let checked_shards = held_shards.iter().filter(|shard| !awaits_seal(shard));
+        let holders =
+            Vec::from_iter(checked_shards.flat_map(|shard| list_possible_holders(&membership, shard)));
+        departure.query_nodes(client, holders).await;
+        held_shards.retain(|shard| !departure.has_enough_copies(shard));
+    }
+    if !held_shards.is_empty() {
+        return Ok(held_shards);
+    }
+    // No lineage names a learner, so a silent node may hold the last copy of any shard.
+    let mut shards = if departure.has_silent_node() { other_shards } else { Vec::new() };
+    let replicas = shards.iter().chain(&own_shards).flat_map(|shard| list_replica_nodes(shard));
+    departure.query_nodes(client, replicas.chain(membership.list_lab_nodes(&node.lab))).await;
+    shards.retain(|shard| !departure.leaves_three_copies(shard, required_counters));
+    own_shards.retain(|shard| !departure.leaves_writer(shard, required_counters));
+    Ok([own_shards, shards].concat())
 }
 
-fn find_overlapping_copy<'a>(copies: &'a NodeCopies, descriptor: &Descriptor) -> Option<&'a ShardStatus> {
-    let end = descriptor.range.end.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
-    let (_, copy) =
-        copies.get(&descriptor.owner)?.range::<Vec<u8>, _>((Bound::Unbounded, end)).next_back()?;
-    copy.range.overlaps(&descriptor.range).then_some(copy)
+/// What the pool reports about the shards of some nodes that are about to leave it.
+struct Departure {
+    membership: Arc<Membership>,
+    nodes: BTreeSet<NodeId>,
+    /// The copies on `nodes`, by owner.
+    copies: BTreeMap<LabId, Vec<ShardStatus>>,
+    answered_count: usize,
+    queried_nodes: BTreeSet<NodeId>,
+    reports: ShardReports,
+}
+
+impl Departure {
+    fn new(membership: Arc<Membership>, nodes: BTreeSet<NodeId>) -> Self {
+        let (reports, queried_nodes) = (ShardReports::new(membership.clone()), BTreeSet::new());
+        Self { membership, nodes, copies: BTreeMap::new(), answered_count: 0, queried_nodes, reports }
+    }
+
+    /// Asks the leaving `nodes` first, so that the others have had time to reach their counters.
+    async fn query(client: &RecordClient, nodes: Vec<NodeId>) -> Self {
+        let mut departure = Self::new(client.get_membership(), nodes.iter().copied().collect());
+        departure.query_nodes(client, nodes).await;
+        departure
+    }
+
+    async fn query_nodes(&mut self, client: &RecordClient, nodes: impl IntoIterator<Item = NodeId>) {
+        let client = client.clone().with_timeout(client.timeout().min(STATUS_TIMEOUT));
+        let nodes = nodes.into_iter().filter(|node| !self.membership.is_retired(node));
+        let nodes = Vec::from_iter(nodes.filter(|node| self.queried_nodes.insert(*node)));
+        let statuses = join_all(nodes.iter().map(|&node| client.get_node_status(node))).await;
+        for (node, result) in nodes.into_iter().zip(statuses) {
+            if let Ok(status) = result {
+                self.add_status(node, status);
+            }
+        }
+    }
+
+    fn add_status(&mut self, node: NodeId, mut status: NodeStatus) {
+        let copies = std::mem::take(&mut status.shards);
+        if self.nodes.contains(&node) {
+            self.answered_count += 1;
+            copies.iter().for_each(|copy| self.copies.entry(copy.owner).or_default().push(copy.clone()));
+        }
+        self.reports.add_status(node, &status, copies);
+    }
+
+    fn has_silent_node(&self) -> bool {
+        self.answered_count < self.nodes.len()
+    }
+
+    /// Copies match by range, so an outdated listing cannot hide a shard that has moved to a leaving node.
+    fn list_copies<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a ShardStatus> {
+        let copies = self.copies.get(&shard.descriptor.owner).into_iter().flatten();
+        copies.filter(|copy| copy.range.overlaps(&shard.descriptor.range))
+    }
+
+    /// A commit can be saved before its holders know the certificate.
+    fn holds_commit(&self, shard: &Shard) -> bool {
+        self.list_copies(shard).any(|copy| copy.last_counter.is_some())
+    }
+
+    /// Returns the highest certified counter of `shard` that the leaving nodes may hold.
+    fn find_held_counter(&self, shard: &Shard) -> Option<Counter> {
+        let counters = self.list_copies(shard).filter_map(|copy| copy.certified_counter);
+        counters.chain(shard.base().map(|base| base.counter)).max()
+    }
+
+    fn get_required_counter(
+        &self,
+        shard: &Shard,
+        required_counters: &mut RequiredCounters,
+    ) -> Option<Counter> {
+        let find_counter = || self.find_held_counter(shard).max(self.reports.find_saved_counter(shard));
+        *required_counters.entry(shard.id).or_insert_with(find_counter)
+    }
+
+    /// Counts the remaining replicas of `shard` that have `capability` and its saved writes.
+    fn count_current_replicas(
+        &self,
+        shard: &Shard,
+        capability: Capability,
+        required_counters: &mut RequiredCounters,
+    ) -> usize {
+        let required_counter = self.get_required_counter(shard, required_counters);
+        let replicas =
+            shard.descriptor.replicas.into_iter().filter(|replica| !self.nodes.contains(&replica.node));
+        let is_current = |_: &NodeId, copy: &ShardStatus| copy.last_counter >= required_counter;
+        self.reports.list_usable_members(shard, replicas, capability, is_current).len()
+    }
+
+    fn leaves_three_copies(&self, shard: &Shard, required_counters: &mut RequiredCounters) -> bool {
+        self.count_current_replicas(shard, Capability::Store, required_counters) >= MIN_COPY_COUNT
+    }
+
+    /// Returns whether the owner's other nodes can continue `shard` without a possible loss. A new term needs four
+    /// replicas. With three, only the running writer serves the shard, and only its promise makes a repair lossless.
+    fn leaves_writer(&self, shard: &Shard, required_counters: &mut RequiredCounters) -> bool {
+        let mut other_nodes = self.membership.list_lab_nodes(&shard.descriptor.owner);
+        other_nodes.retain(|node| !self.nodes.contains(node));
+        let is_usable = |node: &NodeId| self.reports.has_capability(shard, node, Capability::Vote);
+        // `retire` refuses a lab's last node separately, which can still drain.
+        if self.nodes.iter().any(is_usable) && !other_nodes.is_empty() && !other_nodes.iter().any(is_usable) {
+            return false;
+        }
+        // A former writer drops its index only once all five replicas hold a later writer's head.
+        if !self.has_silent_node() && !self.holds_commit(shard) {
+            return true;
+        }
+        // The branches of a forked shard are not ordered, and its replicas cannot catch up.
+        if self.reports.is_forked(shard) {
+            required_counters.insert(shard.id, None);
+        }
+        let saved_counter = self.get_required_counter(shard, required_counters);
+        let has_other_writer = self.reports.list_member_reports(shard).any(|(member, report)| {
+            other_nodes.contains(&member.node)
+                && self.reports.is_writer(shard, &member.node)
+                && report.last_counter >= saved_counter
+                && self.list_copies(shard).all(|copy| {
+                    copy.last_counter.map(|own| own.term) <= report.last_counter.map(|other| other.term)
+                })
+        });
+        self.count_current_replicas(shard, Capability::Vote, required_counters)
+            + usize::from(has_other_writer)
+            >= QUORUM_SIZE
+    }
+
+    /// Returns whether four labs hold all of `shard` that the leaving node may hold, on nodes that will keep it.
+    /// Three could include a liar, and five would let one lab block every drain.
+    fn has_enough_copies(&self, shard: &Shard) -> bool {
+        let descriptor = &shard.descriptor;
+        // A forked shard cannot seal a move, so learners replace its replicas.
+        let holders = if self.reports.is_forked(shard) {
+            let members = self.reports.list_shard_reports(shard).map(|(member, _)| *member);
+            let is_kept = |node: &NodeId| {
+                self.membership.is_active(node) && node.lab != descriptor.owner && !self.nodes.contains(node)
+            };
+            members.filter(|member| is_kept(&member.node)).collect()
+        } else if self.nodes.iter().any(|node| descriptor.has_replica_node(node)) {
+            return false;
+        } else {
+            descriptor.replicas.to_vec()
+        };
+        let required_counter = self.find_held_counter(shard);
+        let is_current = |_: &NodeId, copy: &ShardStatus| copy.certified_counter >= required_counter;
+        self.reports.list_usable_members(shard, holders, Capability::Store, is_current).len() >= QUORUM_SIZE
+    }
+}
+
+/// Refreshes the membership, and returns the shards of the labs that pass `is_selected`.
+async fn list_current_shards(
+    client: &RecordClient,
+    is_selected: impl Fn(LabId) -> bool,
+) -> Result<Vec<Arc<Shard>>> {
+    client.refresh_membership().await?;
+    let (membership, range) = (client.get_membership(), KeyRange::full());
+    let owners = membership.list_labs().filter(|owner| is_selected(owner.id));
+    Ok(try_join_all(owners.map(|owner| client.list_shards(owner.id, &range))).await?.concat())
 }
 
 fn is_named_in_lineage(client: &RecordClient, shard: &Shard, node: &NodeId) -> bool {
@@ -143,117 +267,18 @@ fn is_named_in_lineage(client: &RecordClient, shard: &Shard, node: &NodeId) -> b
     successors.chain(first).any(|descriptor| descriptor.has_replica_node(node))
 }
 
+fn list_replica_nodes(shard: &Shard) -> impl Iterator<Item = NodeId> + use<> {
+    shard.descriptor.replicas.map(|replica| replica.node).into_iter()
+}
+
 /// Returns the replicas of `shard` and the nodes that placement selects for it.
 fn list_possible_holders(membership: &Membership, shard: &Shard) -> impl Iterator<Item = NodeId> {
     let descriptor = &shard.descriptor;
     let excluded = shard.creation.as_ref().map_or(&[][..], |creation| &creation.seal.excluded);
     let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
     let candidates = membership.list_replica_candidates(&descriptor.owner, descriptor.slot, &is_excluded);
-    let replicas = descriptor.replicas.iter().map(|replica| replica.node);
-    replicas.filter(|node| !membership.is_retired(node)).chain(candidates.into_iter().flatten())
-}
-
-/// Returns `None` if `node` does not answer.
-async fn fetch_node_copies(client: &RecordClient, node: &NodeId) -> Option<NodeCopies> {
-    let mut copies = NodeCopies::new();
-    for copy in client.get_node_status(*node).await.ok()?.shards {
-        copies.entry(copy.owner).or_default().insert(copy.range.start.clone(), copy);
-    }
-    Some(copies)
-}
-
-async fn fetch_shard_copies(client: &RecordClient, nodes: BTreeSet<NodeId>) -> ShardCopies {
-    let statuses = join_all(nodes.iter().map(|&node| client.get_node_status(node))).await;
-    let mut copies = ShardCopies::new();
-    for (node, result) in nodes.into_iter().zip(statuses) {
-        let Ok(status) = result else { continue };
-        for copy in status.shards {
-            copies.entry(copy.id).or_default().push((Member { node, ..status.member }, copy));
-        }
-    }
-    copies
+    list_replica_nodes(shard).chain(candidates.into_iter().flatten())
 }
 
 #[cfg(test)]
-mod tests {
-    use jesper_types::status::ShardRole;
-    use jesper_types::{Counter, GeneratedPool, PoolSettings, ShardRegistry};
-
-    use super::*;
-
-    struct Fixture {
-        membership: Membership,
-        shard: Arc<Shard>,
-        /// The nodes of other labs than the owner's that are no replicas.
-        learners: Vec<Member>,
-    }
-
-    impl Fixture {
-        fn new() -> Self {
-            let membership = GeneratedPool::new(1, &[2; 6], PoolSettings::default()).membership;
-            let descriptor = membership.list_first_descriptors().next().unwrap().clone();
-            let nodes = membership.list_nodes().filter(|node| node.lab != descriptor.owner);
-            let learners = nodes.filter(|node| !descriptor.has_replica_node(node));
-            let learners = learners.map(|node| membership.get_member(&node)).collect();
-            let shard = ShardRegistry::new(&membership).get_shard(&descriptor.compute_id()).unwrap();
-            Self { membership, shard, learners }
-        }
-
-        fn create_copy(&self, sequence: u64, is_forked: bool) -> ShardStatus {
-            let counter = Some(Counter { sequence, ..Counter::default() });
-            ShardStatus {
-                id: self.shard.id,
-                owner: self.shard.descriptor.owner,
-                range: KeyRange::full(),
-                role: ShardRole::Learner,
-                last_counter: counter,
-                certified_counter: counter,
-                live_count: 0,
-                byte_count: 0,
-                is_catching_up: false,
-                is_forked,
-                is_divergent: false,
-                learners: Vec::new(),
-                full_learners: Vec::new(),
-            }
-        }
-
-        /// `member` holds sequence 5, each of `holders` holds `sequence`, and the first `forked_count` report a fork.
-        fn can_retire(&self, member: Member, holders: &[Member], sequence: u64, forked_count: usize) -> bool {
-            let copies = holders.iter().enumerate();
-            let copies =
-                copies.map(|(index, holder)| (*holder, self.create_copy(sequence, index < forked_count)));
-            let own_copy = self.create_copy(5, false);
-            has_enough_copies(
-                &self.membership,
-                &self.shard,
-                &member.node,
-                Some(&own_copy),
-                &Vec::from_iter(copies),
-            )
-        }
-    }
-
-    #[test]
-    fn a_copy_is_needed_until_four_replicas_hold_all_of_it() {
-        let fixture = Fixture::new();
-        let (learner, mut replicas) = (fixture.learners[0], fixture.shard.descriptor.replicas);
-        assert!(fixture.can_retire(learner, &replicas[..4], 5, 0));
-        assert!(!fixture.can_retire(learner, &replicas[..3], 5, 0));
-        assert!(!fixture.can_retire(learner, &replicas, 4, 0));
-        assert!(!fixture.can_retire(learner, &fixture.learners[1..], 5, 0));
-        assert!(!fixture.can_retire(replicas[0], &replicas[1..], 5, 0));
-        replicas[0].incarnation += 1;
-        assert!(!fixture.can_retire(learner, &replicas[..4], 5, 0));
-    }
-
-    #[test]
-    fn learners_count_once_two_labs_report_a_fork() {
-        let fixture = Fixture::new();
-        let replica = fixture.shard.descriptor.replicas[0];
-        assert!(fixture.can_retire(replica, &fixture.learners[..4], 5, 2));
-        assert!(!fixture.can_retire(replica, &fixture.learners[..4], 5, 1));
-        assert!(!fixture.can_retire(replica, &fixture.learners[..4], 4, 2));
-        assert!(!fixture.can_retire(replica, &fixture.learners[..3], 5, 2));
-    }
-}
+mod tests;

@@ -32,7 +32,7 @@ pub async fn wait_for_drain(client: &RecordClient, node: &NodeId, name: &str) ->
         }
         stalled_poll_count += 1;
         if stalled_poll_count % STALL_REPORT_POLLS == FIRST_STALL_REPORT_POLL {
-            report_awaited_owners(client, &shards).await;
+            report_awaited_owners(client, node, &shards).await;
         }
         let Some(shard) = shards.first() else { return Ok(()) };
         if let Some(learner) = find_full_learner(client, shard).await {
@@ -56,13 +56,16 @@ pub fn join_owner_names(client: &RecordClient, shards: &[Arc<Shard>]) -> String 
 }
 
 /// Only a node of its owner can move a shard.
-async fn report_awaited_owners(client: &RecordClient, shards: &[Arc<Shard>]) {
+async fn report_awaited_owners(client: &RecordClient, node: &NodeId, shards: &[Arc<Shard>]) {
     let (membership, client) = (client.get_membership(), client.clone().with_timeout(PROBE_TIMEOUT));
     for owner in BTreeSet::from_iter(shards.iter().map(|shard| shard.descriptor.owner)) {
         let nodes = membership.list_lab_nodes(&owner);
         let mut probes =
             FuturesUnordered::from_iter(nodes.into_iter().map(|node| client.get_node_status(node)));
         let state = match probes.by_ref().any(async |result| result.is_ok()).await {
+            true if owner == node.lab => {
+                "another writer needs four usable replicas and another running node of the lab; `jesper status` shows what they lack"
+            }
             true => "`jesper status` shows what they lack",
             false => "none of its nodes answers, and only they can move its shards",
         };

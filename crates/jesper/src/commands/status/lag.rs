@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use jesper_types::status::{ShardRole, ShardStatus};
-use jesper_types::{Counter, LabId, Member, NodeId, ShardId};
+use jesper_types::status::ShardRole;
+use jesper_types::{NodeId, ShardId};
 
 use super::survey::{NodeQueries, RECHECK_DELAY, Survey};
 
@@ -19,7 +19,7 @@ pub async fn list_lagging_replicas(
 ) -> Result<BTreeSet<(NodeId, ShardId)>> {
     let mut required_counters = BTreeMap::new();
     for shard in &survey.shards {
-        let required_counter = find_certified_counter(survey.list_member_reports(shard));
+        let required_counter = survey.shard_reports.find_saved_counter(shard);
         for (member, report) in survey.list_member_reports(shard) {
             // The branches of a stopped shard are not ordered.
             if report.role == ShardRole::Replica
@@ -43,16 +43,4 @@ pub async fn list_lagging_replicas(
         });
     }
     Ok(required_counters.into_keys().collect())
-}
-
-/// Returns the highest certified counter that two labs report, because one may lie.
-fn find_certified_counter<'a>(reports: impl Iterator<Item = &'a (Member, ShardStatus)>) -> Option<Counter> {
-    let mut lab_counters = BTreeMap::<LabId, Option<Counter>>::new();
-    for (member, report) in reports {
-        let counter = lab_counters.entry(member.node.lab).or_default();
-        *counter = report.certified_counter.max(*counter);
-    }
-    let mut counters = Vec::from_iter(lab_counters.into_values());
-    counters.sort_unstable();
-    counters.into_iter().nth_back(1)?
 }

@@ -10,6 +10,7 @@ mod quorum;
 mod removed_labs;
 mod report;
 mod serve;
+pub mod shard_reports;
 mod survey;
 mod versions;
 

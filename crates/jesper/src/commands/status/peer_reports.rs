@@ -1,43 +1,19 @@
 //! The problems that nodes report about each other. Each names its reporters, because one of them may lie.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use jesper_types::NodeId;
-use jesper_types::status::{NodeStatus, SuspicionReason};
+use jesper_types::status::SuspicionReason;
 
 use super::problems::ProblemKind;
 use super::survey::Survey;
 
 const MAX_NAMED_REPORTERS: usize = 5;
-/// Longer than the interval between two pings, so that one late answer does not count.
-const MIN_UNREACHABLE_US: u64 = 5_000_000;
-
-/// Returns the replicas that the node with `status` cannot reach.
-pub fn list_unreachable_nodes(status: &NodeStatus) -> impl Iterator<Item = NodeId> {
-    let suspicions = status.suspicions.iter().filter(|suspicion| {
-        suspicion.reason == SuspicionReason::Unreachable
-            && status.wall_time.saturating_sub(suspicion.since) >= MIN_UNREACHABLE_US
-    });
-    suspicions.map(|suspicion| suspicion.node)
-}
-
-/// Returns the nodes that nodes of several labs cannot reach, with those reporters.
-pub fn list_isolated_nodes(survey: &Survey) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
-    let mut reporters = BTreeMap::<_, BTreeSet<NodeId>>::new();
-    for (&reporter, status) in survey.list_statuses() {
-        for node in list_unreachable_nodes(status) {
-            reporters.entry(node).or_default().insert(reporter);
-        }
-    }
-    // A single lab may lie, or be the one that is cut off.
-    reporters.retain(|_, nodes| BTreeSet::from_iter(nodes.iter().map(|node| node.lab)).len() > 1);
-    reporters
-}
 
 /// Returns each problem with its node and a description that follows the node's name.
 pub fn list_peer_problems(survey: &Survey) -> Vec<(ProblemKind, NodeId, String)> {
     let mut reports = BTreeMap::<_, BTreeMap<NodeId, String>>::new();
-    for (node, reporters) in list_isolated_nodes(survey) {
+    for (&node, reporters) in survey.shard_reports.list_isolated_nodes() {
         if survey.nodes.get(&node).is_some_and(Result::is_ok) {
             let names =
                 reporters.iter().map(|reporter| (*reporter, survey.membership.get_node_name(reporter)));

@@ -3,13 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_types::status::ShardStatus;
 use jesper_types::{Descriptor, Evidence, Member, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
 use serde::Serialize;
 
 use super::node_reports::list_reported_problems;
 use super::peer_reports::list_peer_problems;
+use super::quorum::list_blocking_full_replicas;
 use super::removed_labs::list_removed_lab_data;
+use super::shard_reports::is_fork_confirmed;
 use super::survey::Survey;
 use crate::commands::evidence::{EvidenceSummary, format_timestamp, name_fork_signers};
 use crate::output::format_bytes;
@@ -212,8 +213,11 @@ impl ProblemFinder<'_> {
         if missing_replicas.is_empty() {
             return;
         }
+        let full_replicas = list_blocking_full_replicas(self.survey, shard);
         let (kind, consequence) = if copy_count + usize::from(missing_writer.is_none()) < QUORUM_SIZE {
             (ProblemKind::NoQuorum, " and no quorum")
+        } else if !full_replicas.is_empty() {
+            (ProblemKind::NoQuorum, " and no quorum for writes")
         } else {
             (ProblemKind::MissingCopies, "")
         };
@@ -223,6 +227,9 @@ impl ProblemFinder<'_> {
             let name =
                 writer.map(|writer| format!(" {}", self.survey.membership.get_node_name(&writer.node)));
             names += &format!(", and the term of its last writer{}", name.unwrap_or_default());
+        }
+        if !full_replicas.is_empty() {
+            names += &format!("; full: {}", self.join_node_names(&full_replicas));
         }
         self.add_range_problem(
             kind,
@@ -249,13 +256,12 @@ impl ProblemFinder<'_> {
                 ),
             );
         }
-        // One member's report is not enough, because it may lie.
-        let is_confirmed = |is_reported: fn(&ShardStatus) -> bool| {
-            survey.list_member_reports(shard).filter(|(_, report)| is_reported(report)).count() > 1
-        };
-        if is_confirmed(|report| report.is_forked) {
-            let forks = survey.evidence.iter().filter_map(|item| item.as_fork());
-            let forks = forks.filter(|fork| fork.stops_shard(descriptor, fork.term()));
+        let forks = survey.evidence.iter().filter_map(|item| item.as_fork());
+        let forks = forks.filter(|fork| fork.stops_shard(descriptor, fork.term()));
+        // Any lab can claim to be a learner, so their reports need evidence.
+        if is_fork_confirmed(survey.list_member_reports(shard))
+            || survey.shard_reports.is_forked(shard) && forks.clone().next().is_some()
+        {
             let signers = name_fork_signers(forks, &survey.membership);
             self.add_range_problem(
                 ProblemKind::ForkedShard,
@@ -360,10 +366,12 @@ impl ProblemFinder<'_> {
     }
 
     fn check_learners(&mut self) {
-        let reports = self.survey.shards.iter().flat_map(|shard| self.survey.list_member_reports(shard));
         let mut shard_counts = BTreeMap::<NodeId, usize>::new();
-        for learner in reports.flat_map(|(_, report)| &report.full_learners) {
-            *shard_counts.entry(*learner).or_default() += 1;
+        for shard in &self.survey.shards {
+            let reports = self.survey.list_member_reports(shard);
+            for learner in BTreeSet::from_iter(reports.flat_map(|(_, report)| &report.full_learners)) {
+                *shard_counts.entry(*learner).or_default() += 1;
+            }
         }
         for (node, shard_count) in shard_counts {
             let description = format!("has no space for {shard_count} of the shards that must move to it");

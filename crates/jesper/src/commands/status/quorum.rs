@@ -9,7 +9,7 @@ use jesper_client::{Consistency, ReadOptions, RecordClient};
 use jesper_types::status::{NodeStatus, ShardRole, ShardStatus};
 use jesper_types::{Member, NodeId, QUORUM_SIZE, Shard, ShardId};
 
-use super::peer_reports::{list_isolated_nodes, list_unreachable_nodes};
+use super::shard_reports::{Capability, list_unreachable_nodes};
 use super::survey::{NodeQueries, Survey};
 
 /// Returns the shards that need their last writer, which is down, has lost its term or reaches fewer than three
@@ -19,7 +19,7 @@ pub async fn list_missing_writers(
     client: &RecordClient,
     survey: &Survey,
 ) -> Result<BTreeMap<ShardId, Option<Member>>> {
-    let isolated_nodes = list_isolated_nodes(survey).into_keys().collect();
+    let isolated_nodes = survey.shard_reports.list_isolated_nodes().map(|(node, _)| *node).collect();
     let shards = survey.shards.iter().filter(|shard| {
         let copy_count = survey.count_copies(shard);
         copy_count + 1 == QUORUM_SIZE
@@ -46,6 +46,16 @@ pub async fn list_missing_writers(
     Ok(missing.map(|(shard, writer)| (shard.id, writer)).collect())
 }
 
+/// Returns the full replicas of `shard`, if they and the missing ones together leave too few for a write. Three full
+/// replicas stop the writes alone, which `disk_full` reports.
+pub fn list_blocking_full_replicas(survey: &Survey, shard: &Shard) -> Vec<NodeId> {
+    let is_full = |node: &NodeId| survey.shard_reports.is_full(node, &shard.descriptor.owner);
+    let holders = survey.list_usable_replicas(shard, Capability::Store);
+    let (full_replicas, others): (Vec<_>, Vec<_>) = holders.into_iter().partition(is_full);
+    let is_blocked = others.len() + 1 < QUORUM_SIZE && full_replicas.len() + 1 < QUORUM_SIZE;
+    if is_blocked { full_replicas } else { Vec::new() }
+}
+
 /// Returns whether nodes of the owner are up, but none reaches four copies.
 fn is_partitioned(survey: &Survey, shard: &Shard, isolated_nodes: &BTreeSet<NodeId>) -> bool {
     let owner = shard.descriptor.owner;
@@ -53,10 +63,7 @@ fn is_partitioned(survey: &Survey, shard: &Shard, isolated_nodes: &BTreeSet<Node
         let mut unreachable_nodes =
             Vec::from_iter(list_unreachable_nodes(survey.nodes.get(&node)?.as_ref().ok()?));
         // Only the writer probes the replicas, so other labs' reports decide for the owner's other nodes.
-        if survey
-            .list_member_reports(shard)
-            .all(|(member, report)| member.node != node || report.role != ShardRole::Writer)
-        {
+        if !survey.shard_reports.is_writer(shard, &node) {
             unreachable_nodes.extend(isolated_nodes);
         }
         let is_isolated = unreachable_nodes.contains(&node);
@@ -75,9 +82,11 @@ fn count_reachable_copies(
     shard: &Shard,
     unreachable_nodes: impl IntoIterator<Item = NodeId>,
 ) -> usize {
-    let mut excluded_nodes = survey.list_missing_replicas(shard);
-    excluded_nodes.extend(unreachable_nodes);
-    shard.descriptor.replicas.iter().filter(|replica| !excluded_nodes.contains(&replica.node)).count()
+    let mut holders = survey.list_usable_replicas(shard, Capability::Store);
+    for node in unreachable_nodes {
+        holders.remove(&node);
+    }
+    holders.len()
 }
 
 async fn find_last_writer(client: &RecordClient, survey: &Survey, shard: &Shard) -> Option<Member> {

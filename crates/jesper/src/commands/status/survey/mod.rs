@@ -10,16 +10,15 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::try_join_all;
 use jesper_client::{RecordClient, Verified};
-use jesper_types::status::{Counters, NodeStatus, ShardRole, ShardStatus};
-use jesper_types::{
-    Evidence, LabId, Member, Membership, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId,
-};
+use jesper_types::status::{Counters, NodeStatus, ShardStatus};
+use jesper_types::{Evidence, LabId, Member, Membership, NodeId, PossibleLoss, Shard, ShardId};
 use serde::Serialize;
 
 pub use self::node_queries::NodeQueries;
 use self::node_queries::NodeStatuses;
 use super::lag::list_lagging_replicas;
 use super::quorum::list_missing_writers;
+use super::shard_reports::{Capability, ShardReports};
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -43,7 +42,7 @@ pub struct Survey {
     pub losses: Vec<PossibleLoss>,
     pub evidence: Vec<Verified<Evidence>>,
     pub quota: Quota,
-    shard_reports: BTreeMap<ShardId, Vec<(Member, ShardStatus)>>,
+    pub shard_reports: ShardReports,
     lagging_replicas: BTreeSet<(NodeId, ShardId)>,
 }
 
@@ -95,6 +94,7 @@ impl Survey {
         let limit_bytes = tier.map(|tier| membership.get_storage_quota(tier));
         let quota = Quota { lab: membership.get_lab_name(&quota_lab), tier, used_bytes: 0, limit_bytes };
         let mut survey = Self {
+            shard_reports: ShardReports::new(membership.clone()),
             membership,
             lab,
             shards,
@@ -105,13 +105,15 @@ impl Survey {
             losses: Vec::new(),
             evidence,
             quota,
-            shard_reports: BTreeMap::new(),
             lagging_replicas: BTreeSet::new(),
         };
         survey.add_statuses(nodes, |_| true);
         survey.recheck_unreported_shards(queries, &client, outdated_owners).await?;
         survey.lagging_replicas = list_lagging_replicas(queries, &survey).await?;
         survey.peers = survey.query_peers(queries, quota_lab).await?;
+        for (node, status) in &survey.peers {
+            survey.shard_reports.add_status(*node, status, []);
+        }
         survey.missing_writers = list_missing_writers(queries, &client, &survey).await?;
         lab.inspect(|lab| survey.separate_replicated_shards(*lab));
         survey.losses = client.list_possible_losses(&survey.shards);
@@ -126,37 +128,26 @@ impl Survey {
         &'a self,
         shard: &'a Shard,
     ) -> impl Iterator<Item = &'a (Member, ShardStatus)> {
-        let is_member = |member: &Member| {
-            member.node.lab == shard.descriptor.owner || shard.descriptor.replicas.contains(member)
-        };
-        self.shard_reports.get(&shard.id).into_iter().flatten().filter(move |(member, _)| is_member(member))
+        self.shard_reports.list_member_reports(shard)
     }
 
     /// Returns the reports about every shard that the surveyed nodes hold.
     pub fn list_all_reports(&self) -> impl Iterator<Item = &(Member, ShardStatus)> {
-        self.shard_reports.values().flatten()
+        self.shard_reports.list_all_reports()
+    }
+
+    /// Returns the replicas that report a current copy of `shard` and have `capability`.
+    pub fn list_usable_replicas(&self, shard: &Shard, capability: Capability) -> BTreeSet<NodeId> {
+        self.shard_reports.list_usable_members(shard, shard.descriptor.replicas, capability, |node, _| {
+            !self.lagging_replicas.contains(&(*node, shard.id))
+        })
     }
 
     /// Returns the replicas that do not report a current copy of `shard`.
     pub fn list_missing_replicas(&self, shard: &Shard) -> Vec<NodeId> {
-        let is_empty = shard.creation.is_none()
-            && self.list_member_reports(shard).all(|(_, report)| report.certified_counter.is_none());
-        let has_copy =
-            |replica: &Member| match self.list_member_reports(shard).find(|(member, _)| member == replica) {
-                Some((_, report)) => {
-                    report.role == ShardRole::Replica
-                        && !report.is_catching_up
-                        && !self.lagging_replicas.contains(&(replica.node, shard.id))
-                }
-                None => is_empty && self.has_answered(replica),
-            };
-        shard
-            .descriptor
-            .replicas
-            .iter()
-            .filter(|replica| !has_copy(replica))
-            .map(|replica| replica.node)
-            .collect()
+        let holders = self.list_usable_replicas(shard, Capability::Store);
+        let nodes = shard.descriptor.replicas.iter().map(|replica| replica.node);
+        nodes.filter(|node| !holders.contains(node)).collect()
     }
 
     /// Returns the reports of `nodes` and `peers`.
@@ -165,7 +156,7 @@ impl Survey {
     }
 
     pub fn count_copies(&self, shard: &Shard) -> usize {
-        REPLICA_COUNT - self.list_missing_replicas(shard).len()
+        self.list_usable_replicas(shard, Capability::Store).len()
     }
 
     pub fn list_learners(&self, shard: &Shard) -> BTreeSet<NodeId> {
@@ -176,14 +167,8 @@ impl Survey {
         self.nodes.values().flatten().map(|status| get_counter(&status.counters)).fold(0, u64::saturating_add)
     }
 
-    /// The median keeps one lying member from distorting the size.
     pub fn get_median_size(&self, shard: &Shard) -> u64 {
-        let reports = self
-            .list_member_reports(shard)
-            .filter(|(_, report)| report.role != ShardRole::Standby && !report.is_catching_up);
-        let mut sizes: Vec<_> = reports.map(|(_, report)| report.byte_count).collect();
-        sizes.sort_unstable();
-        sizes.get(sizes.len() / 2).copied().unwrap_or(0)
+        self.shard_reports.get_median_size(shard)
     }
 
     /// Leaves the shards of `lab` in `shards`, and its nodes and their replicas in `nodes`.
@@ -212,13 +197,13 @@ impl Survey {
 
     fn add_statuses(&mut self, statuses: NodeStatuses, is_selected: impl Fn(&ShardId) -> bool) {
         for (node, mut result) in statuses {
-            if let Ok(status) = &mut result {
-                let member = Member { node, ..status.member };
-                for report in
-                    std::mem::take(&mut status.shards).into_iter().filter(|report| is_selected(&report.id))
-                {
-                    self.shard_reports.entry(report.id).or_default().push((member, report));
+            match &mut result {
+                Ok(status) => {
+                    let reports = std::mem::take(&mut status.shards).into_iter();
+                    let reports = reports.filter(|report| is_selected(&report.id));
+                    self.shard_reports.add_status(node, status, reports);
                 }
+                Err(_) => self.shard_reports.remove_status(&node),
             }
             self.nodes.insert(node, result);
         }
@@ -253,7 +238,7 @@ impl Survey {
                     !self.membership.is_retired(node) && self.nodes.get(node).is_none_or(Result::is_ok)
                 });
             let statuses = queries.query_nodes(nodes.collect()).await?;
-            self.shard_reports.retain(|id, _| reported_ids.contains(id));
+            self.shard_reports.retain_shards(|id| reported_ids.contains(id));
             self.add_statuses(statuses, |id| !reported_ids.contains(id));
         }
         Ok(())
@@ -264,14 +249,9 @@ impl Survey {
         let missing_nodes = self.list_missing_replicas(shard);
         shard.descriptor.replicas.iter().any(|replica| {
             missing_nodes.contains(&replica.node)
-                && self.has_answered(replica)
+                && self.shard_reports.has_answered(replica)
                 && self.list_member_reports(shard).all(|(member, _)| member != replica)
         })
-    }
-
-    fn has_answered(&self, member: &Member) -> bool {
-        let status = self.nodes.get(&member.node).and_then(|result| result.as_ref().ok());
-        status.or(self.peers.get(&member.node)).is_some_and(|status| status.member == *member)
     }
 }
 
