@@ -11,4 +11,4 @@
 - **Rejected:** Five reports would let one lab block every drain, and three could include a liar.
 - **Cost:** A drain waits while two new replicas of a shard are down. Each check asks those replicas for their status.
 - **Tests:** `test_retire_before_new_replicas_hold_data`,
-  `crates/jesper/src/commands/node_drain/copies.rs`.
+  `crates/jesper/src/commands/node_drain/copies/tests.rs`.

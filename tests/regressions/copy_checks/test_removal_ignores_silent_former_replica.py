@@ -28,5 +28,7 @@ def test_removal_ignores_silent_former_replica(is_control):
             pool.start_node(former_replica)
             pool.wait_until_listening([former_replica])
         sponsors = [node.split(".")[0] for node in pool.processes if node != former_replica][:2]
-        result = pool.run_command("pool", "publish", sign_offline(pool, "removal.toml", sponsors, "remove", removed_lab))
+        result = pool.run_command(
+            "pool", "publish", sign_offline(pool, "removal.toml", sponsors, "remove", removed_lab)
+        )
         assert "fewer than three copies" in result.stderr, describe_result(result)

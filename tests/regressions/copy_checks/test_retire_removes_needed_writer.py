@@ -7,6 +7,7 @@ from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
 
 ADDRESS, LAB_COUNT = "lab-00:raw/key", 12
+ROLES = ["replica", "learner"]
 
 
 def test_retire_removes_needed_writer(is_control):
@@ -20,7 +21,13 @@ def test_retire_removes_needed_writer(is_control):
             pool.run_checked("node", "drain", name, *lab_option)
         for name in ["n00", "n01"]:
             pool.run_checked("node", "drain", name, "--wait", *lab_option)
+        count_copies = lambda node: sum(pool.get_metrics(node).get(f"{role}_shards", 1) for role in ROLES)
+        require_within(
+            lambda: not any(map(count_copies, pool.list_lab_nodes("lab-00"))), 180, "the copies to be dropped"
+        )
+        pool.wait_until_writers_are_stable("lab-00")
         pool.save_value(ADDRESS, "v2")
+        pool.wait_until_replicated(ADDRESS)
         location = pool.locate_key(ADDRESS)
         stopped_nodes = [] if is_control else location["replicas"][:2]
         pool.stop_nodes(stopped_nodes)
