@@ -6,7 +6,7 @@
 //! [`two_liars`] checks another lab's reads against a lying owner and replica, and
 //! [`full_replicas`] the read votes of replicas that cannot catch up.
 //! [`late_promises`] checks the confirmation of promises and receipts, and [`overdue_writers`] when a repair stops waiting for a writer.
-//! [`leases`] checks that a forced seal outlasts the leases of retired replicas.
+//! [`leases`] checks that a forced seal outlasts the leases of retired replicas, and [`retirements`] that those cannot renew them.
 //! [`membership_checks`] checks that a confirmed revocation binds a writer that has missed it.
 //! [`lab_lists`] compares two ways to order the changes of a lab's list.
 //! [`pool_decisions`] checks the order of the sponsors' decisions, and [`erasures`] the end of a removed lab's period.
@@ -22,6 +22,7 @@ pub mod old_disks;
 pub mod overdue_writers;
 pub mod pool_decisions;
 pub mod possible_loss;
+pub mod retirements;
 pub mod two_liars;
 
 mod actions;

@@ -49,7 +49,8 @@ def test_rebooted_survivors_stall_forced_seal(is_control):
         time.sleep(3)
         for node in destroyed:
             lab, name = node.split(".")
-            result = pool.run_command("node", "retire", name, "--force", "--lab-dir", pool.directory / lab, lab=lab)
+            options = ["--force", "--without-quorum", "--lab-dir", pool.directory / lab]
+            result = pool.run_command("node", "retire", name, *options, lab=lab)
             print(describe_result(result))
 
         def attempt_recovery():

@@ -22,6 +22,7 @@ use crate::{
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     retire_running_replicas after use_twelve_labs,
     restart_retired_replicas_beside_owner after use_twelve_labs,
+    retire_replicas_if_half_respond after use_six_to_nine_nodes,
     shorten_grace_before_retirement after use_long_grace,
     resume_paused_retired_replicas after use_twelve_labs,
     await_leases_once_for_uncertified_split after use_long_grace,
@@ -34,6 +35,12 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
 fn use_twelve_labs(config: &mut Config) {
     config.node_counts.resize(12, 1);
     config.limits.repair_grace_ms = [1000, 40_000][config.seed as usize % 2];
+}
+
+/// Seed 0 selects eight, of which four replicas are exactly half.
+fn use_six_to_nine_nodes(config: &mut Config) {
+    config.node_counts = vec![1; [8, 7, 9, 6][config.seed as usize % 4]];
+    config.limits.repair_grace_ms = 1000;
 }
 
 fn use_long_grace(config: &mut Config) {
@@ -65,6 +72,27 @@ pub fn restart_retired_replicas_beside_owner(simulation: &mut Simulation, roles:
     }
     simulation.run_for(5 * SECOND)?;
     require_refused_votes(simulation, &retired)
+}
+
+/// Four replicas keep running in a partition of a small pool. Their labs retire them only if the other side passes the
+/// check of `node retire`, which must refuse exactly if the four keep their leases.
+pub fn retire_replicas_if_half_respond(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let isolated = &replicas[1..];
+    partition_nodes(simulation, isolated);
+    let others = (0..simulation.nodes.len()).filter(|index| !isolated.contains(index));
+    if simulation.membership.can_end_leases(&others.map(|index| simulation.nodes[index].id).collect()) {
+        retire_and_write(simulation, isolated)?;
+        return require_refused_votes(simulation, isolated);
+    }
+    simulation.run_for(3 * simulation.membership.get_lease_period_us())?;
+    let have_leases =
+        isolated.iter().all(|&index| simulation.get_core(index).is_some_and(|core| core.has_lease()));
+    ensure!(have_leases, Convergence, "the retirement is refused although the replicas have no lease");
+    simulation.heal_network();
+    simulation.finish_run()
 }
 
 /// As [`retire_running_replicas`], after an amendment that the four miss. The forced seal must still outwait their leases.

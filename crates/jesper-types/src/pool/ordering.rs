@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{Lab, Membership, MembershipError, MembershipUpdate, NodeList, NodeState};
-use crate::{Hash, NodeId, Verifier, hash_object};
+use crate::{DIRECTORY_NODE_COUNT, Hash, NodeId, Verifier, hash_object};
 
 /// A list that is signed under a reservation has a multiple of this as its version.
 pub const RESERVED_VERSION_STEP: u64 = 100_000_000;
@@ -40,6 +40,38 @@ impl Membership {
     /// Returns the smallest number of labs of which any two sets share two labs, and so an honest one.
     pub fn compute_lab_quorum(&self) -> usize {
         (self.list_labs().filter(|lab| lab.list_nodes().next().is_some()).count() + 3) / 2
+    }
+
+    /// Returns whether `nodes` include half of the directory nodes, so that the others cannot renew a lease alone. The
+    /// nodes that a lab has retired under [`Self::is_only_unconfirmed_retirement`] still count among the others.
+    pub fn can_end_leases(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        let directory_nodes = || self.list_labs().flat_map(Lab::list_directory_nodes);
+        let count_retired_nodes =
+            |lab: &Lab| lab.nodes.len().min(DIRECTORY_NODE_COUNT) - lab.list_directory_nodes().count().max(1);
+        let retired_count = self.list_unconfirmed_labs().map(count_retired_nodes).max().unwrap_or(0);
+        2 * directory_nodes().filter(|node| nodes.contains(node)).count()
+            >= directory_nodes().count() + retired_count
+    }
+
+    /// Returns whether the retirements in `list` are safe although only the minority `nodes` learns of them, so that a
+    /// lab can revoke a stolen node during an outage. One lab's retired nodes form no quorum of a shard. The lab must
+    /// keep a directory node and get no new one, and the lack of a quorum marks its list for later checks.
+    pub fn is_only_unconfirmed_retirement(&self, list: &NodeList, nodes: &BTreeSet<NodeId>) -> bool {
+        let lab = list.compute_lab_id();
+        let directory_nodes = self.list_directory_nodes(&lab);
+        let mut remaining = list.nodes.iter().filter(|entry| !entry.is_retired()).peekable();
+        remaining.peek().is_some()
+            && remaining.all(|entry| directory_nodes.contains(&NodeId { lab, key: entry.key }))
+            && self.count_voting_labs(nodes) < self.compute_lab_quorum()
+            && self.list_unconfirmed_labs().all(|other| other.id == lab)
+    }
+
+    /// Returns the labs that have a retired node, and whose last change can be a retirement without a quorum.
+    fn list_unconfirmed_labs(&self) -> impl Iterator<Item = &Lab> {
+        self.list_labs().filter(|lab| {
+            !lab.get_current_list().version.is_multiple_of(OFFLINE_VERSION_STEP)
+                && lab.nodes.iter().any(|entry| entry.is_retired())
+        })
     }
 
     /// Counts the labs of which `nodes` include most directory nodes, or half of them with the first. No partition gives a

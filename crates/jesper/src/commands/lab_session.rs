@@ -15,6 +15,7 @@ use jesper_types::{
 use serde_json::Value;
 
 use super::membership_lock::MembershipLock;
+use super::node_drain::retirement_quorum::{check_retirement_quorum, list_retired_directory_nodes};
 use super::publication::{Publication, require_lab_count, require_quorum};
 use super::revocation::confirm_revocations;
 use super::rotation_checks::{check_rotation, survey_for_rotation};
@@ -47,6 +48,8 @@ pub struct LabSession<'a> {
     pub is_online: bool,
     /// Overrides the reservation of an interrupted root key rotation.
     pub discards_rotation: bool,
+    /// The operator states that the nodes which the list retires are switched off.
+    pub skips_retirement_quorum: bool,
     /// Lets a root key rotation start although nodes of other labs do not respond.
     pub forces_rotation: bool,
     /// Also confirms the revocations that earlier commands have published.
@@ -114,6 +117,7 @@ impl LabArguments {
             is_online,
             lab,
             discards_rotation: false,
+            skips_retirement_quorum: false,
             forces_rotation: false,
             is_repetition: false,
             responding_lab_count: 0,
@@ -237,6 +241,10 @@ impl LabSession<'_> {
             return Ok(self.lab.save_list()?);
         }
         let known = self.lab.get_membership()?.clone();
+        if !self.skips_retirement_quorum && !list_retired_directory_nodes(&known, self.lab.list()).is_empty()
+        {
+            check_retirement_quorum(&self.connect(&known).await?, self.lab.list()).await?;
+        }
         let updates = self.create_publisher(&known).fetch_grantee_updates(&known, self.lab.list()).await;
         self.lab.apply_grantee_updates(&updates);
         let holders = match self.reserve_version().await {

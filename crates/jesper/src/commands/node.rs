@@ -51,6 +51,9 @@ enum NodeCommand {
         /// Retire a node that still has shards, because it is destroyed or compromised
         #[arg(long)]
         force: bool,
+        /// State that the node is switched off, and retire it although most of the pool does not respond; running nodes that miss their retirements can serve old values
+        #[arg(long, requires = "force", conflicts_with = "offline")]
+        without_quorum: bool,
     },
     /// Check that every shard of these nodes keeps five of its six members without them
     OkToStop {
@@ -115,7 +118,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         NodeCommand::Add(arguments) => block_on(add_node(*arguments, context)),
         NodeCommand::Set { node, changes } => block_on(change_node(node, changes, context)),
         NodeCommand::Drain { node, wait } => block_on(drain_node(node, wait, context)),
-        NodeCommand::Retire { node, force } => block_on(retire_node(node, force, context)),
+        NodeCommand::Retire { node, force, without_quorum } => {
+            block_on(retire_node(node, force, without_quorum, context))
+        }
         NodeCommand::OkToStop { names } => block_on(check_stop(&names, context)),
         NodeCommand::List => block_on(list_nodes(context)),
     }
@@ -189,9 +194,11 @@ async fn drain_node(
 async fn retire_node(
     NodeArguments { name, lab }: NodeArguments,
     is_forced: bool,
+    skips_quorum: bool,
     context: &Context,
 ) -> Result<()> {
     let mut session = lab.open_session(context).await?;
+    session.skips_retirement_quorum = skips_quorum;
     let node = NodeId { lab: session.lab.id(), key: session.lab.retire_node(&name)? };
     if let Ok(membership) = session.lab.get_membership()
         && !is_forced

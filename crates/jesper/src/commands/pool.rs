@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::lab_session::{LabArguments, LabSession};
+use super::node_drain::retirement_quorum::check_retirement_quorum;
 use super::pool_activation::describe_activation;
 use super::pool_amendment::{AmendArguments, describe_amendment, print_settings};
 use super::pool_merge::merge_certificates;
@@ -305,8 +306,9 @@ async fn publish_file(path: &Path, overrides: Overrides, context: &Context) -> R
     let client = context.connect()?.records().clone();
     match PublicFile::load(path, client.get_membership().pool_id())? {
         PublicFile::Lab(file) => {
-            if overrides.without_quorum {
-                return Err(ExitCode::Usage.with_message("--without-quorum applies only to a certificate"));
+            if !overrides.without_quorum {
+                client.refresh_membership().await?;
+                check_retirement_quorum(&client, &file.lab).await?;
             }
             publish_lab_file(&client, &file, overrides.force).await?
         }

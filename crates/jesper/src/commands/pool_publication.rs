@@ -28,7 +28,7 @@ pub struct Overrides {
     /// Remove a lab even if that can lose other labs' saved writes, activate a level that nodes lack, replace a root key while other labs are down, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
     #[arg(long)]
     pub force: bool,
-    /// Remove a lab although most labs are destroyed, if `pool remove` had this flag too; labs that are only down can hold a conflicting certificate
+    /// Remove a lab although most labs are destroyed, if `pool remove` had this flag too; labs that are only down can hold a conflicting certificate. For a lab.toml, state that the nodes which it retires are switched off
     #[arg(long)]
     pub without_quorum: bool,
 }

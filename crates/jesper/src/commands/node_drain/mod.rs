@@ -1,6 +1,7 @@
 //! Waits for the end of a drain.
 
 mod copies;
+pub mod retirement_quorum;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -104,10 +104,14 @@ fn retirements_restore_the_quorum_after_most_labs_are_destroyed() {
     pool.run_line(0, addition).assert_failure(4, "nothing was changed");
     assert!(!pool.get_lab_directory(2).join("nodes/n01").exists());
     pool.run_line(0, "node retire n00 --force --offline --lab-dir pool/lab-05").assert_success();
-    pool.run_line(0, "pool publish pool/lab-05/lab.toml").assert_success();
+    pool.run_line(0, "pool publish pool/lab-05/lab.toml").assert_failure(4, "is switched off");
+    pool.run_line(0, "pool publish pool/lab-05/lab.toml --without-quorum").assert_success();
     for lab_index in 2..5 {
-        pool.run_line(0, &format!("node retire n00 --force --lab-dir pool/lab-0{lab_index}"))
-            .assert_success();
+        pool.run_line(
+            0,
+            &format!("node retire n00 --force --without-quorum --lab-dir pool/lab-0{lab_index}"),
+        )
+        .assert_success();
     }
     pool.run_line(0, addition).assert_success();
 }
