@@ -29,7 +29,8 @@ Nodes cannot apply the rule: they do not know who else has responded. A lab that
 ## Checks
 
 `model/src/retirements.rs` has six nodes and three changes. Its three layouts of labs have 0.8, 1.5 and 1.6 million states, and no violation. Each of its seven mutations has one.
-`retire_replicas_if_half_respond` isolates four replicas in pools of six to nine nodes. Where the rule accepts, they refuse votes after the seal. Where it refuses, they still have leases three periods later.
+Two scenarios test the boundary in pools of eight and nine nodes. In `retire_isolated_half` the rule accepts, and the four retired replicas refuse votes after the seal.
+In `refuse_retirement_of_isolated_majority` one more node is isolated, the rule refuses, and the replicas still have leases three periods later.
 
 ## What stays open
 

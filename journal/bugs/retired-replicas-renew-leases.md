@@ -6,4 +6,4 @@
 - **Mitigation:** `node retire`, `lab publish` and `pool publish` refuse such a retirement, unless `--without-quorum` states that the node is switched off.
 - **Open:** a false statement still causes the stale read. [No complete fix exists](../retirement-quorum.md), and that entry lists the other remaining cases.
 - **Cost:** the recovery from the loss of most labs needs the new flag. A retirement of a directory node asks the directory nodes for their status.
-- **Tests:** `tests/regressions/copy_checks/test_retired_replicas_renew_leases.py` (the false statement is `xfail`), the scenario `retire_replicas_if_half_respond`, `model/tests/retirements.rs`.
+- **Tests:** `tests/regressions/copy_checks/test_retired_replicas_renew_leases.py` (the false statement is `xfail`), the scenarios `retire_isolated_half` and `refuse_retirement_of_isolated_majority`, `model/tests/retirements.rs`.

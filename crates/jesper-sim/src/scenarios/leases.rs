@@ -22,7 +22,8 @@ use crate::{
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     retire_running_replicas after use_twelve_labs,
     restart_retired_replicas_beside_owner after use_twelve_labs,
-    retire_replicas_if_half_respond after use_six_to_nine_nodes,
+    retire_isolated_half after use_eight_or_nine_nodes,
+    refuse_retirement_of_isolated_majority after use_eight_or_nine_nodes,
     shorten_grace_before_retirement after use_long_grace,
     resume_paused_retired_replicas after use_twelve_labs,
     await_leases_once_for_uncertified_split after use_long_grace,
@@ -37,9 +38,8 @@ fn use_twelve_labs(config: &mut Config) {
     config.limits.repair_grace_ms = [1000, 40_000][config.seed as usize % 2];
 }
 
-/// Seed 0 selects eight, of which four replicas are exactly half.
-fn use_six_to_nine_nodes(config: &mut Config) {
-    config.node_counts = vec![1; [8, 7, 9, 6][config.seed as usize % 4]];
+fn use_eight_or_nine_nodes(config: &mut Config) {
+    config.node_counts.truncate(6 + config.seed as usize % 2);
     config.limits.repair_grace_ms = 1000;
 }
 
@@ -74,25 +74,42 @@ pub fn restart_retired_replicas_beside_owner(simulation: &mut Simulation, roles:
     require_refused_votes(simulation, &retired)
 }
 
-/// Four replicas keep running in a partition of a small pool. Their labs retire them only if the other side passes the
-/// check of `node retire`, which must refuse exactly if the four keep their leases.
-pub fn retire_replicas_if_half_respond(
+/// Four replicas keep running in the largest partition for which `node retire` needs no statement of the operator.
+pub fn retire_isolated_half(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    partition_nodes(simulation, &replicas[1..]);
+    ensure!(
+        can_retire(simulation, &replicas[1..]),
+        Convergence,
+        "half of the nodes cannot retire the others"
+    );
+    retire_and_write(simulation, &replicas[1..])?;
+    require_refused_votes(simulation, &replicas[1..])
+}
+
+/// With one more node the four keep their leases, so `node retire` must refuse.
+pub fn refuse_retirement_of_isolated_majority(
     simulation: &mut Simulation,
-    Roles { replicas, .. }: Roles,
+    Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    let isolated = &replicas[1..];
-    partition_nodes(simulation, isolated);
-    let others = (0..simulation.nodes.len()).filter(|index| !isolated.contains(index));
-    if simulation.membership.can_end_leases(&others.map(|index| simulation.nodes[index].id).collect()) {
-        retire_and_write(simulation, isolated)?;
-        return require_refused_votes(simulation, isolated);
-    }
+    let isolated = [&replicas[1..], &writers[2..]].concat();
+    partition_nodes(simulation, &isolated);
     simulation.run_for(3 * simulation.membership.get_lease_period_us())?;
     let have_leases =
         isolated.iter().all(|&index| simulation.get_core(index).is_some_and(|core| core.has_lease()));
-    ensure!(have_leases, Convergence, "the retirement is refused although the replicas have no lease");
+    ensure!(have_leases, Convergence, "a majority of the directory nodes has lost its leases");
+    ensure!(
+        !can_retire(simulation, &isolated),
+        Linearizability,
+        "a minority can retire replicas that have leases"
+    );
     simulation.heal_network();
     simulation.finish_run()
+}
+
+/// Applies the check of `node retire` on the other side of the partition.
+fn can_retire(simulation: &Simulation, isolated: &[usize]) -> bool {
+    let others = (0..simulation.nodes.len()).filter(|index| !isolated.contains(index));
+    simulation.membership.can_end_leases(&others.map(|index| simulation.nodes[index].id).collect())
 }
 
 /// As [`retire_running_replicas`], after an amendment that the four miss. The forced seal must still outwait their leases.
