@@ -328,7 +328,7 @@ fn a_repeated_revocation_needs_a_quorum_of_labs_but_a_retirement_does_not() {
     for command in [revocation, revocation, "pool publish pool/lab-00/lab.toml"] {
         pool.run_line(0, command).assert_failure(4, "but 4 are required");
     }
-    pool.run_line(0, "node retire n00 --force --lab-dir pool/lab-05").assert_success();
+    pool.run_line(0, "node retire n00 --force --without-quorum --lab-dir pool/lab-05").assert_success();
 }
 
 #[test]
