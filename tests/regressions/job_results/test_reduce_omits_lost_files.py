@@ -18,7 +18,6 @@ LAYOUT = ["--labs=16", "--nodes-per-lab=1", "--first-lab-nodes=2", "--limit=spli
 
 
 @pytest.mark.needs_quiet_machine
-@pytest.mark.xfail(reason="the scheduler trusts its record of a task's saved files", strict=False)
 def test_reduce_omits_lost_files(is_control):
     with Pool(*LAYOUT, timeout="3s") as pool:
 

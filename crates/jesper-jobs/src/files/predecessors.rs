@@ -1,6 +1,6 @@
 //! Makes the inputs of a job with `--after` the files that its predecessors saved, whatever other jobs have written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Client, ObjectInfo, ReadAddress, format_key};
@@ -34,9 +34,11 @@ impl PredecessorFiles {
                     have_common_keys(prefix.as_bytes(), bytes.strip_suffix(b"*").unwrap_or(bytes))
                 })
             };
+            let mut result_count = None;
             if let Some(prefix) = prefix.filter(is_selected) {
-                let tasks = jobs.store.list_task_files(id).await?;
-                for file in tasks.into_iter().flatten().flat_map(|task| task.files) {
+                let tasks = Vec::from_iter(jobs.store.list_task_files(id).await?.into_iter().flatten());
+                result_count = Some(BTreeSet::from_iter(tasks.iter().map(|task| task.index)).len() as u64);
+                for file in tasks.into_iter().flat_map(|task| task.files) {
                     loaded.files.entry(file.key.clone()).or_default().push(file);
                 }
                 loaded.prefixes.push((id, prefix));
@@ -45,7 +47,13 @@ impl PredecessorFiles {
             if !jobs.check_predecessor(id).await? {
                 return Err(JobError::Unavailable(format!("job {id:.12} has not completed (--after)")));
             }
-            spec?;
+            // An accepted loss can remove the lists of a completed job's files.
+            let task_count = spec?.array.count_tasks();
+            if let Some(result_count) = result_count.filter(|&count| count < task_count) {
+                return Err(JobError::NotFound(format!(
+                    "only {result_count} of {task_count} tasks of job {id:.12} (--after) still have a result; submit it with another --name to compute them again"
+                )));
+            }
         }
         Ok(loaded)
     }

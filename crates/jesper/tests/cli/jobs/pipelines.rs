@@ -144,6 +144,21 @@ fn stored_output_without_its_digest_is_refused() {
 }
 
 #[test]
+fn job_never_reads_a_part_of_its_predecessors_files() {
+    let pool = start_pool(|_| {});
+    pool.complete_command("echo 1 > count", "-J count -a 0-1 --output-prefix lab-00:work/");
+    let submit_sum = || pool.submit_command("cat /input/*/count", "--after count --input lab-00:work/");
+    pool.run_line("rm --purge lab-00:work/0/count").assert_success();
+    submit_sum().assert_failure(3, "has been removed");
+    let key = Key::new("_jobs", &pool.list_keys("lab-00:_jobs/files/")[0]).unwrap();
+    pool.runtime.block_on(async {
+        let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+        client.purge(&key).await.unwrap();
+    });
+    submit_sum().assert_failure(3, "only 1 of 2 tasks");
+}
+
+#[test]
 fn invalid_requests_are_refused_at_submission() {
     let pool = start_pool(|_| {});
     pool.run_line("namespace create private").assert_success();
