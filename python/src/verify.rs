@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use jesper_client::{
-    ExportReader, ExportSummary, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, ProvedPage,
-    SnapshotInfo, Verified, compare_value_offline,
+    ExportReader, ExportSummary, ProofClaim, ProofFile, ProofVerifier, ProvedPage, SnapshotInfo, Verified,
+    compare_value_offline,
 };
 use jesper_types::wire::Record;
 use jesper_types::{KeyRange, Membership};
@@ -30,8 +30,9 @@ struct InterruptibleFile<'a> {
 #[pyfunction]
 pub fn verify_proof(py: Python, path: PathBuf, pool: PathBuf, value: Option<Value>) -> PyResult<Py<PyAny>> {
     let verify_file = || {
-        let bytes = read_proof_file(&path).map_err(|error| Failure::from(error).with_path(&path))?;
-        verify_claim(ProofFile::from_bytes(&bytes)?, Membership::load(&pool)?, value)
+        let result = File::open(&path).and_then(|file| ProofFile::from_reader(BufReader::new(file)));
+        let file = result.map_err(|error| Failure::from(error).with_path(&path))??;
+        verify_claim(file, Membership::load(&pool)?, value)
     };
     py.detach(verify_file)?.into_output()(py)
 }
@@ -69,16 +70,6 @@ pub fn describe_export(
         "Export",
         (snapshot, purged_count, encrypted_count, follows_possible_loss, has_two_shard_states),
     )
-}
-
-/// Reads only the first bytes of any other file, however large it is.
-fn read_proof_file(path: &Path) -> io::Result<Vec<u8>> {
-    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-    file.by_ref().take(PROOF_FILE_FORMAT.magic.len() as u64).read_to_end(&mut bytes)?;
-    if bytes == PROOF_FILE_FORMAT.magic {
-        file.read_to_end(&mut bytes)?;
-    }
-    Ok(bytes)
 }
 
 fn verify_claim(

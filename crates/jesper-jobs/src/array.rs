@@ -3,12 +3,13 @@
 use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::bounds;
 
 const MAX_RANGES: usize = 1024;
 
 /// Ascending task indexes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TaskArray(Vec<IndexRange>);
+pub struct TaskArray(#[borsh(deserialize_with = "bounds::decode_page")] Vec<IndexRange>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct IndexRange {

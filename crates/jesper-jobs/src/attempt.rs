@@ -5,7 +5,7 @@ use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_client::{DEFAULT_TIMEOUT, RecordClient};
-use jesper_types::{LabId, NodeId, TaskId, WorkReceipt, hash_value};
+use jesper_types::{LabId, NodeId, TaskId, WorkReceipt, bounds, hash_value};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -36,7 +36,9 @@ const TRIVIAL_MODULE: &[u8] =
 /// One run of the one-task job that `name` and `module` identify. Its result is accepted without a rerun.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
+    #[borsh(deserialize_with = "bounds::decode_small")]
     pub name: String,
+    #[borsh(deserialize_with = "bounds::decode_payload")]
     pub module: Bytes,
     pub worker_lab: LabId,
 }

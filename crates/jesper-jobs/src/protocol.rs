@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_client::RecordClient;
-use jesper_types::{JobId, LabId, NodeId, Signed, TaskId, WorkResult, decode, encode};
+use jesper_types::{JobId, LabId, NodeId, Signed, TaskId, WorkResult, bounds, decode, encode};
 
 use crate::{
     Attempt, JobError, JobHeader, PinnedFile, Result, TaskArray, TaskDefinition,
@@ -57,7 +57,7 @@ pub enum ServiceRequest {
     /// From the node's own lab. Returns the tiers and the number of removed labs that they omit, and starts no scan.
     GetEarnedTiers,
     /// From the node's own lab. Returns the counts and cursors that are past these positions, and starts no scan.
-    CopyTally(crate::TallyPositions),
+    CopyTally(#[borsh(deserialize_with = "bounds::decode_payload")] crate::TallyPositions),
 }
 
 /// A requester's request to run one task. It is soft state on both sides.
@@ -66,8 +66,10 @@ pub struct Lease {
     pub lease_id: u64,
     pub job: JobHeader,
     pub index: u32,
+    #[borsh(deserialize_with = "bounds::decode_medium")]
     pub definition: TaskDefinition,
     /// Mounted at `/task`.
+    #[borsh(deserialize_with = "bounds::decode_small")]
     pub task_input: Option<PinnedFile>,
     /// Whether the task succeeds although it leaves files in its working directory.
     pub discard_files: bool,
@@ -92,16 +94,19 @@ pub enum LeaseState {
     /// No slot became free.
     Busy,
     /// The worker does not run this task, for the given reason.
-    Declined(String),
+    Declined(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     Running,
     Failed {
         error: TaskError,
+        #[borsh(deserialize_with = "bounds::decode_medium")]
         log: Bytes,
     },
     /// `output` is the first page.
     Succeeded {
         result: Box<Signed<WorkResult>>,
+        #[borsh(deserialize_with = "bounds::decode_payload")]
         output: Bytes,
+        #[borsh(deserialize_with = "bounds::decode_medium")]
         log: Bytes,
     },
 }

@@ -11,7 +11,7 @@ use futures::{
 use jesper_client::{Client, Error, ObjectError, ObjectInfo, PutOptions, ReadOptions};
 use jesper_types::{
     DataKey, JOBS_NAMESPACE, JobId, Key, KeyRange, LabId, NodeId, RECEIPTS_NAMESPACE, RecordHeader,
-    Timestamp, WorkReceipt, WorkResult, decode, encode, wire::Condition,
+    Timestamp, WorkReceipt, WorkResult, bounds, decode, encode, wire::Condition,
 };
 
 use crate::{JobError, JobHeader, Result, files::have_common_keys, inputs::PinnedInputs, spec::JobSpec};
@@ -42,6 +42,7 @@ pub struct JobProgress {
     pub failed_count: u64,
     pub running_count: u64,
     /// Why the job has made no progress since its last accepted task.
+    #[borsh(deserialize_with = "bounds::decode_medium")]
     pub waiting_reason: Option<String>,
 }
 
@@ -50,6 +51,7 @@ pub struct JobProgress {
 pub struct TaskFailure {
     pub index: u32,
     pub worker: NodeId,
+    #[borsh(deserialize_with = "bounds::decode_large")]
     pub cause: String,
     pub attempt_count: u32,
 }

@@ -1,6 +1,7 @@
 //! Transport errors, typed by blame.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::bounds;
 
 /// Why a message or request was not delivered or not answered.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,11 +61,11 @@ pub enum Rejection {
     #[error("the two endpoints belong to different pools")]
     WrongPool,
     #[error("the key is not a member of the pool: {0}")]
-    NotMember(String),
+    NotMember(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("a frame of {size} bytes exceeds the limit of {limit} bytes")]
     FrameTooLarge { size: u64, limit: u64 },
     #[error("malformed frame: {0}")]
-    Malformed(String),
+    Malformed(#[borsh(deserialize_with = "bounds::decode_medium")] String),
 }
 
 impl From<Rejection> for NetError {

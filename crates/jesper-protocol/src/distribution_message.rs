@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use jesper_types::{Commit, Hash, NodeId, ShardId};
+use jesper_types::{Commit, Hash, NodeId, ShardId, bounds};
 
 use crate::message::CertificateNotice;
 
@@ -32,6 +32,7 @@ pub enum DistributionMessage {
     Piece {
         origin: NodeId,
         id: u64,
+        #[borsh(deserialize_with = "bounds::decode_large")]
         bytes: Bytes,
         relay_mask: ReplicaMask,
     },
@@ -51,6 +52,7 @@ pub enum DistributionMessage {
         shard: ShardId,
         commit: Arc<Commit>,
         certificate: Option<CertificateNotice>,
+        #[borsh(deserialize_with = "bounds::decode_page")]
         references: Vec<ValueReference>,
     },
 }

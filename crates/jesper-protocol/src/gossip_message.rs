@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::wire::VersionReservation;
 use jesper_types::{
     CertifiedHead, Counter, Evidence, Hash, LabId, MembershipDigest, MembershipUpdate, Proof, PublicKey,
-    ShardId, Succession, Timestamp,
+    ShardId, Succession, Timestamp, bounds,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -20,38 +20,39 @@ pub enum GossipMessage {
         fork_time: Option<ForkTime>,
     },
     MembershipRequest(MembershipDigest),
-    Membership(Vec<MembershipUpdate>),
+    Membership(#[borsh(deserialize_with = "bounds::decode_updates")] Vec<MembershipUpdate>),
     /// The sorted ids of the evidence that the sender holds.
-    EvidenceRequest(Vec<Hash>),
-    Evidence(Vec<Evidence>),
+    EvidenceRequest(#[borsh(deserialize_with = "bounds::decode_inventory")] Vec<Hash>),
+    Evidence(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Evidence>),
     /// A fork that not all nodes keep, with the time at which the sender first held it.
     ExcessEvidence(Evidence, Timestamp),
     /// Per owner, the checksum of its routes and sizes. Answered by `DirectoryRequest`s.
-    OwnerChecksums(Vec<(LabId, u64)>),
+    OwnerChecksums(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<(LabId, u64)>),
     /// The sender's newest shards of one owner, each with the counter of the size that it holds.
-    DirectoryRequest(Vec<(ShardId, Option<Counter>)>),
+    DirectoryRequest(#[borsh(deserialize_with = "bounds::decode_inventory")] Vec<(ShardId, Option<Counter>)>),
     /// Parents come before their successors.
-    Successions(Vec<Arc<Succession>>),
-    Sizes(Vec<Arc<ShardSize>>),
+    Successions(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Arc<Succession>>),
+    Sizes(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Arc<ShardSize>>),
     /// To a directory node of the sender's lab.
     UsageRequest,
     /// Retained bytes per owner. It is accepted only within a lab, the unit of trust.
     Usage {
+        #[borsh(deserialize_with = "bounds::decode_batch")]
         totals: Vec<(LabId, u64)>,
         /// False while the sender refills its table, so that the totals may be too low.
         is_complete: bool,
     },
     /// To a directory node of the sender's lab: the sizes of shards that the sender's process has not reported before.
-    FirstSizes(Vec<Arc<ShardSize>>),
+    FirstSizes(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Arc<ShardSize>>),
     /// Answered as a `MembershipRequest`, and then by `Reservations`.
     ReservationRequest(MembershipDigest),
     /// The sender's reservations for changes that it does not hold.
-    Reservations(Vec<(LockScope, StoredReservation)>),
+    Reservations(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<(LockScope, StoredReservation)>),
     /// To a directory node, which answers with those of its own times that are earlier.
-    ForkTimeRequest(Vec<ForkTime>),
-    ForkTimes(Vec<ForkTime>),
+    ForkTimeRequest(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<ForkTime>),
+    ForkTimes(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<ForkTime>),
     /// To a directory node: the parent and the first successor of each succession that the sender has gained.
-    Seals(Vec<[ShardId; 2]>),
+    Seals(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<[ShardId; 2]>),
 }
 
 /// The wall time at which a node first held the evidence `id`.

@@ -31,11 +31,11 @@ pub enum PeerMessage {
     /// The sender is shutting down; its lab's other nodes take over its shards.
     Leaving,
     RequestLineage(LineageRequest),
-    Lineage(Vec<Arc<Succession>>),
+    Lineage(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Arc<Succession>>),
     /// Heads that the sender holds outside its logs.
-    CompareHeads(Vec<Signed<Head>>),
+    CompareHeads(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Signed<Head>>),
     /// The counters and hashes of those that the sender now holds too, or of whose term it has fork evidence.
-    ConfirmHeads(Vec<(Counter, Hash)>),
+    ConfirmHeads(#[borsh(deserialize_with = "bounds::decode_page")] Vec<(Counter, Hash)>),
     /// The sender's own log position, and the receiver's latest one that the sender remembers.
     Position {
         own: Arc<Signed<LogPosition>>,
@@ -95,7 +95,7 @@ pub enum ShardMessage {
         term: Term,
         incarnation: u64,
     },
-    Promise(Box<Signed<Promise>>),
+    Promise(#[borsh(deserialize_with = "bounds::decode_medium")] Box<Signed<Promise>>),
     Fetch(FetchRequest),
     FetchMore {
         id: u64,
@@ -107,7 +107,7 @@ pub enum ShardMessage {
     },
     /// Asks the receiver to copy and follow the shard as a learner.
     Learn,
-    Propose(Box<SealPlan>),
+    Propose(#[borsh(deserialize_with = "bounds::decode_medium")] Box<SealPlan>),
     Approve(Receipt),
     /// The sender's own probes or audits of `node` failed.
     SuspicionReport {
@@ -209,6 +209,7 @@ pub struct LogState {
     pub is_unverified: bool,
     pub last_counter: Option<Counter>,
     /// Per writer, the highest term that the sender has promised.
+    #[borsh(deserialize_with = "bounds::decode_small")]
     pub promised_terms: Vec<(Member, Term)>,
     /// As in [`ShardMessage::Receipt`], so that the receipts for a term start need no confirmation.
     pub comparison_nonce: u64,
@@ -233,6 +234,7 @@ pub struct Report {
     pub last_receipt: Option<Receipt>,
     pub certified: Option<Arc<CertifiedHead>>,
     /// The last writer and the promised ones, except those that the sender finds down. `None` unless three replicas remain.
+    #[borsh(deserialize_with = "bounds::decode_small")]
     pub reachable_writers: Option<Vec<jesper_types::NodeId>>,
     /// Whether the sender's store has such a file, for which it may give up all its copies.
     pub has_unreadable_file: bool,
@@ -273,8 +275,10 @@ pub enum FetchReply {
     },
     Tail {
         /// Each commit, with its path to `anchor` if it precedes the anchor.
+        #[borsh(deserialize_with = "bounds::decode_payload")]
         commits: Vec<(Arc<Commit>, Vec<Hash>)>,
         /// The commits between `commits` and `anchor` that exceed the reply's size limit, without their mutations.
+        #[borsh(deserialize_with = "bounds::decode_batch")]
         omitted: Vec<Commit>,
         /// The commit that opened the source's last term, if it is in the tail.
         anchor: Option<Arc<Commit>>,
@@ -333,7 +337,7 @@ pub enum MembershipCheckMessage {
     },
     Answer {
         id: u64,
-        #[borsh(deserialize_with = "decode_bounded_list::<MAX_LAB_UPDATES, MembershipUpdate, _>")]
+        #[borsh(deserialize_with = "decode_lab_updates")]
         updates: Vec<MembershipUpdate>,
     },
 }
@@ -357,7 +361,7 @@ pub enum RepairScanMessage {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgeMessage {
     Request,
-    Report(Vec<AgeSample>),
+    Report(#[borsh(deserialize_with = "bounds::decode_page")] Vec<AgeSample>),
 }
 
 /// States that the commits up to `counter` have been certified for at least `age` microseconds.
@@ -382,6 +386,7 @@ pub enum LinkMessage {
 pub enum AuditMessage {
     Challenge {
         nonce: u64,
+        #[borsh(deserialize_with = "bounds::decode_page")]
         records: Vec<RecordAddress>,
     },
     Answer {
@@ -395,7 +400,7 @@ pub enum AuditMessage {
         record: RecordAddress,
     },
     RequestValue(RecordAddress),
-    Value(RecordAddress, Bytes),
+    Value(RecordAddress, #[borsh(deserialize_with = "bounds::decode_large")] Bytes),
     SpotCheck(SpotCheckMessage),
 }
 
@@ -404,11 +409,13 @@ pub enum SpotCheckMessage {
     /// Asks a co-replica to supply these values to no node or client of `lab`.
     Withhold {
         lab: LabId,
+        #[borsh(deserialize_with = "bounds::decode_page")]
         value_hashes: Vec<Hash>,
     },
     ConfirmWithholding,
     Challenge {
         nonce: u64,
+        #[borsh(deserialize_with = "bounds::decode_page")]
         records: Vec<RecordAddress>,
     },
     /// Holds the result of [`Self::compute_digest`]. It is small, so a slow link does not delay it.
@@ -421,6 +428,7 @@ pub enum SpotCheckMessage {
 pub enum AuditAnswer {
     /// `signature` covers the [`AuditStatement`] for `value`.
     Value {
+        #[borsh(deserialize_with = "bounds::decode_large")]
         value: Bytes,
         signature: Signature,
     },
@@ -525,6 +533,12 @@ impl From<&CertifiedHead> for CertificateNotice {
     fn from(certified: &CertifiedHead) -> Self {
         Self { counter: certified.head.counter, receipts: Arc::new(certified.receipts.clone()) }
     }
+}
+
+fn decode_lab_updates(reader: &mut impl std::io::Read) -> std::io::Result<Vec<MembershipUpdate>> {
+    bounds::decode_with_byte_limit(reader, bounds::MAX_UPDATE_LIST_BYTES, |mut reader| {
+        decode_bounded_list::<MAX_LAB_UPDATES, _, _>(&mut reader)
+    })
 }
 
 #[cfg(test)]

@@ -3,11 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Summary;
+use crate::decoding;
 
 /// The keys from `start` (inclusive) to `end` (exclusive; `None` is unbounded), in byte order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct KeyRange {
+    #[borsh(deserialize_with = "decoding::decode_range_key")]
     pub start: Vec<u8>,
+    #[borsh(deserialize_with = "decoding::decode_range_key")]
     pub end: Option<Vec<u8>>,
 }
 

@@ -7,14 +7,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::hashing::{Commitment, commit_inner, commit_leaf, hash_root};
 use crate::key_bits::{BitIndex, count_prefix_bytes, find_divergence, get_bit};
 use crate::leaf::{PackedSummary, SUMMARY_BYTES};
-use crate::{Forest, Hash, Leaf, MAX_DEPTH, MAX_KEY_BYTES, ProofError, Root, Summary};
+use crate::{Forest, Hash, Leaf, MAX_DEPTH, MAX_KEY_BYTES, ProofError, Root, Summary, decoding};
 
 /// Unverified until [`SplitProof::verify_halves`] accepts it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SplitProof {
     /// The leaf's key, digest and summary; `None` for the empty tree.
+    #[borsh(deserialize_with = "decoding::decode_proof_part")]
     leaf: Option<(Vec<u8>, Hash, [u8; SUMMARY_BYTES])>,
     /// From the top down: each inner node's split bit, and the hash and summary of the child off the path.
+    #[borsh(deserialize_with = "decoding::decode_proof_part")]
     siblings: Vec<(u16, Hash, [u8; SUMMARY_BYTES])>,
 }
 

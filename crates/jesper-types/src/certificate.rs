@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchedRecord, Claim, Descriptor, Hash, Head, MAX_SIGNATURE_PATH_LENGTH, Member, Membership, QUORUM_SIZE,
-    Signable, Signature, Signed, Verifier, VerifyError, WRITER_INDEX,
+    Signable, Signature, Signed, Verifier, VerifyError, WRITER_INDEX, bounds,
     fault_injection::{Rule, is_enforced},
 };
 
@@ -34,6 +34,7 @@ pub struct CertifiedHead {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ancestor {
     pub head: Signed<Head>,
+    #[borsh(deserialize_with = "bounds::decode_path")]
     pub path: Vec<Hash>,
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Ancestor, Counter, Descriptor, Hash, Head, HeadKind, Member, Mutation, NodeId, REPLICA_COUNT, Receipt,
-    ShardId, Signable, Signed, Term, hash_object, status::SuspicionReason,
+    ShardId, Signable, Signed, Term, bounds, hash_object, status::SuspicionReason,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,9 +15,9 @@ pub struct Commit {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CommitBody {
-    Write(Vec<Mutation>),
-    TermStart(TermStart),
-    Seal(Seal),
+    Write(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Mutation>),
+    TermStart(#[borsh(deserialize_with = "bounds::decode_large")] TermStart),
+    Seal(#[borsh(deserialize_with = "bounds::decode_large")] Seal),
     /// The Merkle log root of readers' nonces. Its head has the kind of a write, and the previous head's tree.
     ReadBarrier(Hash),
 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use jesper_tree::decoding::decode_bounded_list;
 use sha2::{Digest, Sha256};
 
 use crate::Hash;
@@ -18,22 +19,6 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Decodes `bytes`, which must be consumed entirely.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> std::io::Result<T> {
     borsh::from_slice(bytes)
-}
-
-/// Decodes a list of at most `MAX_LENGTH` items. Nodes keep some messages unverified, so padding them must fail.
-pub fn decode_bounded_list<const MAX_LENGTH: usize, T: BorshDeserialize, L: From<Vec<T>>>(
-    reader: &mut impl std::io::Read,
-) -> std::io::Result<L> {
-    let length = u32::deserialize_reader(reader)? as usize;
-    if length > MAX_LENGTH {
-        let message = format!("a list has {length} items, but its limit is {MAX_LENGTH}");
-        return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, message));
-    }
-    let mut items = Vec::with_capacity(length);
-    for _ in 0..length {
-        items.push(T::deserialize_reader(reader)?);
-    }
-    Ok(items.into())
 }
 
 /// Returns BLAKE3 of `domain`, a zero byte, the format version and the encoding of `value`.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchedRecord, Descriptor, Hash, Head, KeyRange, LabId, Membership, NodeEntry, NodeId, NodeProof,
-    RecordHeader, RootConflict, Signable, Signed, Term, Verifier, VerifyError, hash_object,
+    RecordHeader, RootConflict, Signable, Signed, Term, Verifier, VerifyError, bounds, hash_object,
 };
 
 /// One side of a fork. The descriptor needs no lineage, because the signed head names its hash.
@@ -50,9 +50,9 @@ pub struct FalseAudit {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
-    Fork(Box<Fork>),
-    FalseAudit(Box<FalseAudit>),
-    RootConflict(Box<RootConflict>),
+    Fork(#[borsh(deserialize_with = "bounds::decode_evidence")] Box<Fork>),
+    FalseAudit(#[borsh(deserialize_with = "bounds::decode_evidence")] Box<FalseAudit>),
+    RootConflict(#[borsh(deserialize_with = "bounds::decode_evidence")] Box<RootConflict>),
 }
 
 impl Signable for AuditStatement {

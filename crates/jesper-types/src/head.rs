@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::log::verify_inclusion;
 
-use crate::{Hash, Member, RecordHeader, ShardId, Signable, Timestamp, VerifyError, hash_statement};
+use crate::{Hash, Member, RecordHeader, ShardId, Signable, Timestamp, VerifyError, bounds, hash_statement};
 
 /// The period in which one writer process signs a shard's heads.
 #[derive(
@@ -71,6 +71,7 @@ pub struct Head {
 pub struct BatchedRecord {
     pub header: RecordHeader,
     pub batch_size: u32,
+    #[borsh(deserialize_with = "bounds::decode_path")]
     pub path: Vec<Hash>,
 }
 

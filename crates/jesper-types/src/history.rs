@@ -175,9 +175,11 @@ impl BorshDeserialize for RecordHeader {
         if flags & !ALL_FLAGS != 0 {
             return Err(create_flags_error());
         }
-        let (value_hash, value_size, metadata, author) = BorshDeserialize::deserialize_reader(reader)?;
-        let (request_id, timestamp, modified_at) = BorshDeserialize::deserialize_reader(reader)?;
-        let (removed, retained_bytes, chain_bytes) = BorshDeserialize::deserialize_reader(reader)?;
+        let (value_hash, value_size) = BorshDeserialize::deserialize_reader(reader)?;
+        let metadata = crate::bounds::decode_small(reader)?;
+        let (author, request_id, timestamp, modified_at) = BorshDeserialize::deserialize_reader(reader)?;
+        let removed = crate::bounds::decode_small(reader)?;
+        let (retained_bytes, chain_bytes) = BorshDeserialize::deserialize_reader(reader)?;
         let has_skip_hashes = flags & HAS_SKIP_HASHES != 0;
         let skip_hashes = match has_skip_hashes {
             true => crate::decode_bounded_list::<MAX_SKIP_LEVELS, Hash, _>(reader)?,

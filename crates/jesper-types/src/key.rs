@@ -101,7 +101,7 @@ impl Key {
 
 impl BorshDeserialize for Key {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::from_bytes(Vec::deserialize_reader(reader)?)
+        Self::from_bytes(crate::bounds::decode_small(reader)?)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }

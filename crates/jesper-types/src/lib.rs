@@ -1,6 +1,7 @@
 //! Signed formats, wire messages and their verification.
 
 pub mod batch_hash;
+pub mod bounds;
 pub mod certificate;
 mod charge;
 pub mod commit;

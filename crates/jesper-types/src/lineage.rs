@@ -8,16 +8,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Certificate, CertifiedHead, Claim, Descriptor, ForcedStart, Hash, Head, HeadKind, MAX_TREE_KEY_BYTES,
     Member, Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier, VerifyError, WRITER_INDEX,
-    Witness,
+    Witness, bounds,
     fault_injection::{Rule, is_enforced},
 };
 
 /// A certified seal: the link from a shard to its successors.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Succession {
+    #[borsh(deserialize_with = "bounds::decode_large")]
     pub seal: Seal,
     pub certificate: Certificate,
     /// Empty unless the certificate has fewer receipts than a quorum.
+    #[borsh(deserialize_with = "bounds::decode_batch")]
     pub witnesses: Vec<Signed<Witness>>,
 }
 

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::{log::compute_root, verify_proof};
 
-use crate::{Certificate, CommitBody, Counter, Hash, KeyRange, Proof, Query, VerifyError, hash_object};
+use crate::{
+    Certificate, CommitBody, Counter, Hash, KeyRange, Proof, Query, VerifyError, bounds, hash_object,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BarrierNonce(pub [u64; 2]);
@@ -20,6 +22,7 @@ pub struct BarrierProof {
     pub certificate: Arc<Certificate>,
     pub nonce_index: u32,
     pub nonce_count: u32,
+    #[borsh(deserialize_with = "bounds::decode_path")]
     pub nonce_path: Vec<Hash>,
     /// At the certified head, no key of the requested range has changed after this sequence.
     pub last_change: u64,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Counter, Hash, Key, PublicKey, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Timestamp, TrimPoint,
+    Counter, Hash, Key, PublicKey, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Timestamp, TrimPoint, bounds,
     hash_object, hash_value,
 };
 
@@ -38,7 +38,9 @@ pub struct VersionRange {
 pub enum Operation {
     /// `metadata` is opaque to nodes and appears in listings.
     Put {
+        #[borsh(deserialize_with = "bounds::decode_large")]
         value: Bytes,
+        #[borsh(deserialize_with = "bounds::decode_small")]
         metadata: Vec<u8>,
     },
     Delete,
@@ -46,6 +48,7 @@ pub enum Operation {
     Purge,
     /// Removes the values of old versions; `byte_count` is the sum of their `value_size`.
     Expire {
+        #[borsh(deserialize_with = "bounds::decode_small")]
         versions: Vec<VersionRange>,
         byte_count: u64,
     },

@@ -22,7 +22,8 @@ pub(crate) fn serialize_saved(saved: &SavedRecord, writer: &mut impl io::Write) 
 }
 
 pub(crate) fn deserialize_saved(reader: &mut impl io::Read) -> io::Result<Box<SavedRecord>> {
-    let (record, bytes): (_, Vec<u8>) = BorshDeserialize::deserialize_reader(reader)?;
+    let record = BorshDeserialize::deserialize_reader(reader)?;
+    let bytes: Vec<u8> = crate::bounds::decode_small(reader)?;
     let entry = match LAST_CERTIFICATE.take().filter(|(_, last_bytes)| *last_bytes == bytes) {
         Some(entry) => entry,
         None => (decode(&bytes)?, bytes),

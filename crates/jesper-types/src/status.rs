@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Counter, Hash, KeyRange, LabId, Level, Member, NodeId, ShardId, Timestamp};
+use crate::{Counter, Hash, KeyRange, LabId, Level, Member, NodeId, ShardId, Timestamp, bounds};
 
 const LATENCY_BUCKET_COUNT: usize = 15;
 
@@ -15,29 +15,40 @@ pub struct NodeStatus {
     pub free_bytes: u64,
     pub is_disk_full: bool,
     /// The labs whose writes this node refuses because they are past their load limit on it.
+    #[borsh(deserialize_with = "bounds::decode_batch")]
     pub labs_past_limit: Vec<LabId>,
+    #[borsh(deserialize_with = "bounds::decode_medium")]
     pub quarantine: Vec<QuarantinedData>,
     /// Whether another process with this node's key has recently run or tried to start.
     pub has_clone: bool,
+    #[borsh(deserialize_with = "bounds::decode_inventory")]
     pub shards: Vec<ShardStatus>,
     /// Retained bytes per owner, as used for quotas.
+    #[borsh(deserialize_with = "bounds::decode_batch")]
     pub usage: Vec<(LabId, u64)>,
     /// Evidence ids with the time at which this node first held them.
+    #[borsh(deserialize_with = "bounds::decode_inventory")]
     pub evidence: Vec<(Hash, Timestamp)>,
     /// Peers that failed this node's probes or audits, most recent last.
+    #[borsh(deserialize_with = "bounds::decode_inventory")]
     pub suspicions: Vec<Suspicion>,
     /// The labs that a recent fork limits to the base tier.
+    #[borsh(deserialize_with = "bounds::decode_batch")]
     pub penalized_labs: Vec<LabId>,
     pub counters: Counters,
     /// The version of the node's software.
+    #[borsh(deserialize_with = "bounds::decode_small")]
     pub version: String,
     /// The highest level that the software supports.
     pub level: Level,
     /// The other members of this node's shards.
+    #[borsh(deserialize_with = "bounds::decode_batch")]
     pub peers: Vec<NodeId>,
     /// The replicas whose recent receipts were late, and this node if its process stalls.
+    #[borsh(deserialize_with = "bounds::decode_batch")]
     pub slow_nodes: Vec<SlowNode>,
     /// By lab name, the times from this node's commits to their receipts.
+    #[borsh(deserialize_with = "bounds::decode_medium")]
     pub receipt_latencies: Vec<(String, LatencyHistogram)>,
 }
 
@@ -99,8 +110,10 @@ pub struct ShardStatus {
     /// Certified heads of different terms diverge, which takes two lying members.
     pub is_divergent: bool,
     /// On the writer: the nodes that are copying the shard.
+    #[borsh(deserialize_with = "bounds::decode_page")]
     pub learners: Vec<NodeId>,
     /// Those of `learners` that report no space for it.
+    #[borsh(deserialize_with = "bounds::decode_page")]
     pub full_learners: Vec<NodeId>,
 }
 

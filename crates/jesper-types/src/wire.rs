@@ -11,7 +11,7 @@ pub use self::membership_lock::*;
 use crate::{
     BarrierNonce, BarrierProof, CertifiedHead, Commit, Counter, Evidence, Hash, Head, HistoryRange, Key,
     KeyRange, Level, LinkId, MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query,
-    RecordCounter, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
+    RecordCounter, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term, bounds,
     saved_encoding::{deserialize_saved, serialize_saved},
     status::NodeStatus,
 };
@@ -51,7 +51,7 @@ pub enum Request {
     },
     /// Asks for the updates that the caller lacks. Answered by `Membership`.
     Membership(MembershipDigest),
-    PublishMembership(Vec<MembershipUpdate>),
+    PublishMembership(#[borsh(deserialize_with = "bounds::decode_updates")] Vec<MembershipUpdate>),
     /// Asks a replica to compare a head with its log. Answered by `Evidence`, empty if they agree.
     ReportHead(Box<Signed<Head>>),
     ReportEvidence(Evidence),
@@ -61,6 +61,7 @@ pub enum Request {
     /// To the writer: splits the shard before `key`, or at its median.
     Split {
         shard: ShardId,
+        #[borsh(deserialize_with = "bounds::decode_small")]
         key: Option<Vec<u8>>,
     },
     /// To a node of the owner: starts a term that cites the fork evidence.
@@ -71,7 +72,9 @@ pub enum Request {
     Status,
     /// A call to a service of the node process, such as the job scheduler.
     Service {
+        #[borsh(deserialize_with = "bounds::decode_small")]
         name: String,
+        #[borsh(deserialize_with = "bounds::decode_payload")]
         payload: Bytes,
     },
     /// As `Freshness`, but a fork does not stop it.
@@ -136,7 +139,7 @@ pub enum Request {
         nonce: BarrierNonce,
     },
     /// Asks for the successions below any of these shards, which are the newest that the caller knows. Answered by `Routes`.
-    NewRoutes(Vec<ShardId>),
+    NewRoutes(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<ShardId>),
     /// To a node of the caller's lab. The random `uploader_id` identifies the process. Answered by `UploadStatus`.
     UploadStatus {
         uploader_id: u64,
@@ -224,13 +227,13 @@ pub enum Response {
     },
     Page(Box<Page>),
     Freshness(Freshness),
-    Routes(Vec<Arc<Succession>>),
-    Membership(Vec<MembershipUpdate>),
-    Evidence(Vec<Evidence>),
+    Routes(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Arc<Succession>>),
+    Membership(#[borsh(deserialize_with = "bounds::decode_update_page")] Vec<MembershipUpdate>),
+    Evidence(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Evidence>),
     Status(Box<NodeStatus>),
-    Service(Bytes),
+    Service(#[borsh(deserialize_with = "bounds::decode_payload")] Bytes),
     Refused(Refusal),
-    LogPath(Vec<Hash>),
+    LogPath(#[borsh(deserialize_with = "bounds::decode_path")] Vec<Hash>),
     Age {
         counter: Option<Counter>,
         /// The node has run throughout the last `min_age`, so no downtime has lowered `counter`.
@@ -261,8 +264,10 @@ pub struct Page {
     pub head: Option<Arc<CertifiedHead>>,
     pub proof: Proof,
     /// One record per proved entry, in order; for `Content::History`, the links of the chain.
+    #[borsh(deserialize_with = "bounds::decode_page")]
     pub records: Vec<Record>,
     /// Empty unless the watermark's sequence is below the head's.
+    #[borsh(deserialize_with = "bounds::decode_path")]
     pub watermark_path: Vec<Hash>,
     /// The replica's vote at the time that the request arrived; `None` if it has no vote.
     pub freshness: Option<Freshness>,
@@ -272,6 +277,7 @@ pub struct Page {
 pub struct Record {
     pub header: RecordHeader,
     /// `None` if not requested, not retained, or past [`MAX_PAGE_VALUE_BYTES`].
+    #[borsh(deserialize_with = "bounds::decode_large")]
     pub value: Option<Bytes>,
 }
 
@@ -292,7 +298,7 @@ pub struct Freshness {
 #[derive(Clone, Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Refusal {
     #[error("the shard has successors")]
-    Moved(Vec<Arc<Succession>>),
+    Moved(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Arc<Succession>>),
     #[error("the node is not the shard's writer")]
     NotWriter { hint: Option<NodeId> },
     #[error("the node does not hold the shard")]
@@ -300,9 +306,9 @@ pub enum Refusal {
     #[error("the node is catching up")]
     CatchingUp,
     #[error("unavailable: {0}")]
-    Unavailable(String),
+    Unavailable(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the write may still take effect: {0}")]
-    OutcomeUnknown(String),
+    OutcomeUnknown(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the node is overloaded; retry after {retry_after_ms} ms")]
     Overloaded { retry_after_ms: u32 },
     #[error("the node's disk is full")]
@@ -310,11 +316,11 @@ pub enum Refusal {
     #[error("the owner forked the shard")]
     Forked(Evidence),
     #[error("quota exceeded: {0}")]
-    QuotaExceeded(String),
+    QuotaExceeded(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("permission denied: {0}")]
-    PermissionDenied(String),
+    PermissionDenied(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("invalid request: {0}")]
-    Invalid(String),
+    Invalid(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the node has level {level}, which lacks this request; upgrade the node")]
     UnknownRequest { level: Level },
 }

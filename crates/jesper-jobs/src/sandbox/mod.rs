@@ -22,6 +22,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use jesper_types::bounds;
 use parking_lot::Mutex;
 
 pub(crate) use compiler::OWN_EXECUTABLE;
@@ -88,9 +89,9 @@ pub enum TaskError {
     #[error("the program exited with status {0}")]
     Exit(i32),
     #[error("the program trapped: {0}")]
-    Trap(String),
+    Trap(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the program could not start: {0}")]
-    Start(String),
+    Start(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the time limit (--time) was exceeded")]
     TimeLimit,
     #[error("the memory limit (--mem) was exceeded")]
@@ -114,11 +115,11 @@ pub enum TaskError {
         "the program left the file {0:?}, which is not saved; pass --output-prefix to save the files of /output, \
         keep temporary files in /tmp, or pass --discard-files"
     )]
-    UnsavedFile(String),
+    UnsavedFile(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the files of /output cannot be saved: {0}")]
-    OutputFiles(String),
+    OutputFiles(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the disk limit (--scratch) was exceeded: {0}")]
-    ScratchLimit(String),
+    ScratchLimit(#[borsh(deserialize_with = "bounds::decode_medium")] String),
 }
 
 impl TaskLimits {

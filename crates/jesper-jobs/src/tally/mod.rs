@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_client::RecordClient;
-use jesper_types::{Lab, LabId, Membership, ShardId, TierTable};
+use jesper_types::{Lab, LabId, Membership, ShardId, TierTable, bounds};
 
 pub use claim::{TIER_CLAIM_KIND, VerifiedTierClaim, export_tier_claim, verify_tier_claim};
 pub use scan::{recount_receipts, verify_receipt_records};
@@ -31,7 +31,9 @@ pub type Tiers = BTreeMap<LabId, usize>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TallyReport {
     /// Accepted results by the worker's lab, then by requester.
+    #[borsh(deserialize_with = "bounds::decode_payload")]
     pub counts: BTreeMap<LabId, BTreeMap<LabId, u64>>,
+    #[borsh(deserialize_with = "bounds::decode_payload")]
     pub unread_shards: Vec<UnreadShard>,
     /// The number of `_receipts` records that failed verification and count nothing.
     pub invalid_count: u64,

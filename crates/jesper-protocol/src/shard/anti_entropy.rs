@@ -143,7 +143,13 @@ impl LocalShard {
                 .flatten()
                 .for_each(|node| context.probe_node(node));
         }
-        self.reports.insert(from, report.clone(), context.now);
+        self.reports.insert_bounded(
+            &self.shard.descriptor,
+            context.me.node.lab,
+            from,
+            report.clone(),
+            context.now,
+        );
         let acceptable = report.get_last_counter().filter(|&counter| {
             counter.term >= self.promise_state.term() && !self.refuses_commits(context, counter.term)
                 || self.get_log(context).is_below_base(Some(counter))

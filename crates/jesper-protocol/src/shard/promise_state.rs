@@ -7,7 +7,7 @@ use super::{LocalShard, recovery::ReplicaStatus};
 use crate::context::{Context, Statement};
 
 /// The most candidates that a member promises between two certified terms. An owner can invent any number.
-const MAX_CANDIDATE_COUNT: usize = 256;
+pub(super) const MAX_CANDIDATE_COUNT: usize = 256;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct PromiseState {

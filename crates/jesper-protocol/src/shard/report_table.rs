@@ -4,13 +4,46 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_types::*;
 
+use super::promise_state::MAX_CANDIDATE_COUNT;
 use crate::message::Report;
+
+/// The promised candidates, the writer of the settled term and the signer of the last head.
+const MAX_REACHABLE_WRITERS: usize = MAX_CANDIDATE_COUNT + 2;
+/// Besides its replica's. Every node of the owner is a member, and a lab can list thousands.
+const MAX_REPORTS_PER_LAB: usize = 2 * wire::MAX_PROBED_WRITERS;
 
 /// Has the members' reports, on the writer also the learners', and before a forced seal the donors'.
 #[derive(Default)]
 pub(super) struct ReportTable(BTreeMap<NodeId, (Arc<Report>, Timestamp)>);
 
 impl ReportTable {
+    /// As [`Self::insert`], but bounds what another lab than `own_lab` can make this node keep.
+    pub fn insert_bounded(
+        &mut self,
+        descriptor: &Descriptor,
+        own_lab: LabId,
+        node: NodeId,
+        mut report: Arc<Report>,
+        now: Timestamp,
+    ) {
+        // Only a replica's list counts, and without one it confirms no writer's failure.
+        let is_usable =
+            |nodes: &Vec<_>| descriptor.has_replica_node(&node) && nodes.len() <= MAX_REACHABLE_WRITERS;
+        if !report.reachable_writers.as_ref().is_none_or(is_usable) {
+            Arc::make_mut(&mut report).reachable_writers = None;
+        }
+        if node.lab != own_lab && !self.0.contains_key(&node) {
+            let is_evictable = |other: &NodeId| other.lab == node.lab && !descriptor.has_replica_node(other);
+            let entries = self.0.iter().filter(|(other, _)| is_evictable(other));
+            if entries.clone().count() >= MAX_REPORTS_PER_LAB
+                && let Some((&oldest, _)) = entries.min_by_key(|(_, (_, received_at))| *received_at)
+            {
+                self.0.remove(&oldest);
+            }
+        }
+        self.insert(node, report, now);
+    }
+
     pub fn insert(&mut self, node: NodeId, report: Arc<Report>, now: Timestamp) {
         self.0.insert(node, (report, now));
     }

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_tree::{Hash, KeyRange, Proof, Query, Root};
 use jesper_types::wire::Record;
-use jesper_types::{Head, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, Signed, Timestamp};
+use jesper_types::{Head, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, Signed, Timestamp, bounds};
 
 use super::{Ledger, PrefetchStep, RecordLocation, ResumePoint, StoredRecord};
 use crate::log::EntryKind;
@@ -30,10 +30,12 @@ const MAX_HOT_LINK_AGE_US: u64 = 10_000_000;
 /// Untrusted until [`Ledger::import_page`] has verified it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransferPage {
+    #[borsh(deserialize_with = "bounds::decode_inventory")]
     pub head_hashes: Vec<Hash>,
     #[borsh(deserialize_with = "jesper_types::decode_bounded_list::<MAX_ITEMS_PER_PAGE, TransferItem, _>")]
     pub items: Vec<TransferItem>,
     /// The importer checks their hashes but not their signatures.
+    #[borsh(deserialize_with = "bounds::decode_batch")]
     pub term_heads: Vec<Signed<Head>>,
     pub is_last: bool,
     /// Answers [`Query::for_summary`] in the target's tree. It shows a full receiver whether the transfer frees space.

@@ -3,9 +3,12 @@
 //! Keys arrive in order. For those that the receiver already has, it asks only for the changes since the earlier target.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::bounds::{decode_bounded_list, decode_with_byte_limit};
 
 /// An import that is interrupted more often without passing its earlier progress starts again.
 const MAX_RANGE_COUNT: usize = 32;
+/// Exceeds the size of that many ranges that end at the longest keys.
+const MAX_RANGE_BYTES: usize = 64 << 10;
 
 /// What the interrupted transfers of a shard have stored. It is untrusted on the source.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,8 +16,14 @@ pub struct ResumePoint {
     /// The sequence of the latest target. The receiver has all earlier head hashes.
     pub sequence: u64,
     /// Adjacent key ranges from the lowest key on: each one's end, and the first sequence whose changes it lacks.
-    #[borsh(deserialize_with = "jesper_types::decode_bounded_list::<MAX_RANGE_COUNT, (Vec<u8>, u64), _>")]
+    #[borsh(deserialize_with = "decode_ranges")]
     pub ranges: Vec<(Vec<u8>, u64)>,
+}
+
+fn decode_ranges(reader: &mut impl std::io::Read) -> std::io::Result<Vec<(Vec<u8>, u64)>> {
+    decode_with_byte_limit(reader, MAX_RANGE_BYTES, |mut reader| {
+        decode_bounded_list::<MAX_RANGE_COUNT, _, _>(&mut reader)
+    })
 }
 
 impl ResumePoint {

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use verify::{ProvedEntry, ProvedRange, verify_proof};
 
 use crate::MAX_DEPTH;
+use crate::decoding;
 
 /// A page ends at the first node that starts at or after this offset, even below the query's limit.
 pub const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -23,7 +24,7 @@ pub const MAX_PROOF_BYTES: usize = MAX_PAGE_BYTES + 128 * MAX_DEPTH;
 
 /// Unverified proof bytes. Only [`verify_proof`] interprets them.
 #[derive(Clone, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Proof(Vec<u8>);
+pub struct Proof(#[borsh(deserialize_with = "decoding::decode_proof_part")] Vec<u8>);
 
 impl Proof {
     pub fn from_bytes(bytes: Vec<u8>) -> Self {

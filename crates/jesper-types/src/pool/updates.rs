@@ -12,7 +12,7 @@ use super::{
     MIN_LAB_COUNT, Membership, NodeList, PROPOSAL_LEVEL, SponsorCertificate, compute_default_weight_cap,
     validate_name,
 };
-use crate::{Hash, Incarnation, LabId, Level, Signed, Verifier, VerifyError, hash_object};
+use crate::{Hash, Incarnation, LabId, Level, Signed, Verifier, VerifyError, bounds, hash_object};
 
 /// A node ends its response to a membership request with the update that reaches this size.
 pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
@@ -20,11 +20,11 @@ pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
 /// A self-verifying change to the membership. Applying one twice has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MembershipUpdate {
-    Certificate(Arc<SponsorCertificate>),
-    NodeList(Arc<Signed<NodeList>>),
+    Certificate(#[borsh(deserialize_with = "bounds::decode_medium")] Arc<SponsorCertificate>),
+    NodeList(#[borsh(deserialize_with = "bounds::decode_medium")] Arc<Signed<NodeList>>),
     Incarnation(Box<Signed<Incarnation>>),
-    KeyRing(Arc<Signed<KeyRing>>),
-    ConfirmedProposal(Arc<ConfirmedProposal>),
+    KeyRing(#[borsh(deserialize_with = "bounds::decode_medium")] Arc<Signed<KeyRing>>),
+    ConfirmedProposal(#[borsh(deserialize_with = "bounds::decode_medium")] Arc<ConfirmedProposal>),
 }
 
 impl MembershipUpdate {
@@ -46,6 +46,7 @@ impl MembershipUpdate {
 /// A summary of a membership, with one entry per lab that changed since the founding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MembershipDigest {
+    #[borsh(deserialize_with = "bounds::decode_medium")]
     labs: BTreeMap<LabId, LabDigest>,
     amendment: Option<AmendmentRank>,
     active_level: Level,

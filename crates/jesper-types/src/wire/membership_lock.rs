@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, MembershipUpdate, NodeId, PublicKey, Signature, SponsoredProposal};
+use crate::{Hash, MembershipUpdate, NodeId, PublicKey, Signature, SponsoredProposal, bounds};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LockAction {
@@ -22,10 +22,11 @@ pub enum LockAction {
         claim: VersionClaim,
     },
     /// Durably applies a certificate, or a node list and its key ring, unless a later change has a reservation.
-    Publish(Vec<MembershipUpdate>),
+    Publish(#[borsh(deserialize_with = "bounds::decode_updates")] Vec<MembershipUpdate>),
     Release,
     /// `authorization` is from [`crate::authorize_publisher`] for the caller's lab.
     Propose {
+        #[borsh(deserialize_with = "bounds::decode_medium")]
         proposal: Arc<SponsoredProposal>,
         authorization: Signature,
         step: ProposalStep,
@@ -40,7 +41,11 @@ pub enum ProposalStep {
     /// Durably reserves the next position for the decision. Answered by `Vote`.
     Vote { base: Hash },
     /// Answered by `Confirmation`.
-    Confirm { base: Hash, votes: BTreeMap<NodeId, Signature> },
+    Confirm {
+        base: Hash,
+        #[borsh(deserialize_with = "bounds::decode_medium")]
+        votes: BTreeMap<NodeId, Signature>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -60,5 +65,6 @@ pub struct VersionReservation {
     /// Identifies the command, the signed list or the decision.
     pub holder: Hash,
     /// The root keys of the list, oldest first.
+    #[borsh(deserialize_with = "bounds::decode_small")]
     pub root_keys: Vec<PublicKey>,
 }

@@ -1,13 +1,13 @@
 //! `jesper verify`: checks a proof, receipt or evidence file against the pool config, without a network.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use jesper_client::{
-    EXPORT_FORMAT, ObjectInfo, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, ProvedPage,
-    ProvedRange, SavedWrite, Violation, compare_value_offline,
+    EXPORT_FORMAT, ObjectInfo, ProofClaim, ProofFile, ProofVerifier, ProvedPage, ProvedRange, SavedWrite,
+    Violation, compare_value_offline,
 };
 use jesper_types::{ClientConfig, LabId, Membership, RecordHeader, wire::Record};
 use serde_json::{Value, json};
@@ -45,19 +45,20 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let path = arguments.file.display();
     let describe_read_error = || format!("cannot read {path}");
     let (mut file, mut bytes) = (File::open(&arguments.file).with_context(describe_read_error)?, Vec::new());
-    let magic_length = EXPORT_FORMAT.magic.len().max(PROOF_FILE_FORMAT.magic.len());
-    (&file).take(magic_length as u64).read_to_end(&mut bytes).with_context(describe_read_error)?;
+    (&file)
+        .take(EXPORT_FORMAT.magic.len() as u64)
+        .read_to_end(&mut bytes)
+        .with_context(describe_read_error)?;
     if bytes.starts_with(EXPORT_FORMAT.magic) {
         if arguments.value.is_some() {
             return Err(create_claim_kind_error());
         }
         return super::snapshot::verify_export(context, bytes.chain(file), membership, None, None);
     }
-    // Any other file is rejected from its first bytes, however large it is.
-    if bytes.starts_with(PROOF_FILE_FORMAT.magic) {
-        file.read_to_end(&mut bytes).with_context(describe_read_error)?;
-    }
-    let (mut value, mut text) = verify_file(&bytes, membership, &arguments, context)
+    let file = ProofFile::from_reader(BufReader::new(bytes.chain(file))).with_context(describe_read_error)?;
+    let (mut value, mut text) = file
+        .map_err(Into::into)
+        .and_then(|file| verify_file(file, membership, &arguments, context))
         .with_context(|| format!("verification of {path} failed"))?;
     if let Some(value_path) = &arguments.value {
         value["value_matches"] = true.into();
@@ -68,12 +69,11 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
 }
 
 fn verify_file(
-    bytes: &[u8],
+    file: ProofFile,
     membership: Membership,
     arguments: &Arguments,
     context: &Context,
 ) -> Result<Statement> {
-    let file = ProofFile::from_bytes(bytes)?;
     let verifier = ProofVerifier::for_file(membership, &file)?;
     let (membership, value_path) = (verifier.membership(), arguments.value.as_deref());
     let follows_possible_loss = verifier.follows_possible_loss(&file.claim)?;
