@@ -26,6 +26,8 @@ pub const LARGE_VALUE_BYTES: usize = 32 << 10;
 pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
 /// The same for [`Request::NewRoutes`], which every client of an owner can send at the same time.
 pub const MAX_NEW_ROUTE_SUCCESSIONS: usize = 256;
+/// A page of evidence ends with the item that reaches this size, so a smaller page is the last.
+pub const EVIDENCE_PAGE_BYTES: usize = 1 << 20;
 /// The longest time for which a replica holds a [`Request::WaitForChange`].
 pub const CHANGE_WAIT_US: u64 = 30_000_000;
 /// Another caller can take a membership lock this long after its last acquisition.
@@ -55,6 +57,7 @@ pub enum Request {
     /// Asks a replica to compare a head with its log. Answered by `Evidence`, empty if they agree.
     ReportHead(Box<Signed<Head>>),
     ReportEvidence(Evidence),
+    /// As `MissingEvidence` for all ids, with a page that can fill a frame.
     ListEvidence,
     /// Delivers an owner-signed commit to a replica, which validates it like one from the writer.
     Deliver(Arc<Commit>),
@@ -144,6 +147,8 @@ pub enum Request {
     UploadStatus {
         uploader_id: u64,
     },
+    /// Asks for a page of the evidence whose ids are not in this sorted list. Answered by `Evidence`.
+    MissingEvidence(#[borsh(deserialize_with = "bounds::decode_inventory")] Vec<Hash>),
 }
 
 /// What a resumption does if a replica is permanently removed, and several branches of the fork may hold saved writes.

@@ -1,6 +1,9 @@
-//! Requests that are not reads or writes: membership, routes, evidence, status, services and shard control.
+//! Requests that are not reads or writes: membership, routes, status, services and shard control.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -9,14 +12,14 @@ use futures::{
     stream::FuturesUnordered,
 };
 use jesper_types::{
-    Counter, Evidence, KeyRange, LabId, MembershipUpdate, NodeId, QUORUM_SIZE, Query, Shard, Timestamp,
-    list_possible_losses,
+    Counter, KeyRange, LabId, MembershipUpdate, NodeId, QUORUM_SIZE, Query, Shard, ShardId, Succession,
+    Timestamp, list_possible_losses,
     status::NodeStatus,
     wire::{MAX_NEW_ROUTE_SUCCESSIONS, MAX_ROUTE_SUCCESSIONS, Refusal, Request, Response, ResumePolicy},
 };
 
 use super::{Consistency, Environment, ReadOptions, RecordClient};
-use crate::{Error, NodeOutcome, NodeOutcomes, Result, Verified, Violation};
+use crate::{Error, NodeOutcome, NodeOutcomes, Result, Violation};
 
 /// Pool-wide questions go to one node in each of this many labs.
 pub(super) const SAMPLED_LAB_COUNT: usize = 6;
@@ -24,6 +27,8 @@ pub(super) const SAMPLED_LAB_COUNT: usize = 6;
 pub(super) const STRAGGLER_TIMEOUT_US: u64 = 500_000;
 /// A lying node can fill every response, so an update ends with a whole listing after this many.
 const MAX_UPDATE_ROUNDS: usize = 4;
+/// A listing gains this much time for each full page of verified successions, which has about a megabyte.
+const ROUTE_PAGE_US: u64 = 2_000_000;
 const OWNER_RETRY_INTERVAL_US: u64 = 100_000;
 /// A node of the owner gets this much time for a split or resumption before the next one is asked.
 const OWNER_REQUEST_TIMEOUT_US: u64 = 3_000_000;
@@ -144,8 +149,8 @@ impl<E: Environment> RecordClient<E> {
         owner: LabId,
         range: &KeyRange,
     ) -> Result<Vec<Arc<Shard>>> {
-        let mut remainder = range.clone();
-        while let Some(start) = self.fetch_route_page(nodes, owner, &remainder).await? {
+        let (mut remainder, mut deadline) = (range.clone(), self.compute_deadline());
+        while let Some(start) = self.fetch_route_page(nodes, owner, &remainder, &mut deadline).await? {
             remainder.start = start;
             if remainder.is_empty() {
                 break;
@@ -185,12 +190,16 @@ impl<E: Environment> RecordClient<E> {
         nodes: &[NodeId],
         owner: LabId,
         range: &KeyRange,
+        deadline: &mut Timestamp,
     ) -> Result<Option<Vec<u8>>> {
+        if self.environment().get_time() >= *deadline {
+            return Err(self.create_error(nodes.iter().map(|node| (*node, NodeOutcome::NoReply)).collect()));
+        }
         let route = self.find_route(owner, &range.start).await?;
         let ancestor_id = route.get_oldest_page_ancestor();
         let request = Request::Routes { shard: ancestor_id, range: range.clone() };
         let mut next_starts = Vec::new();
-        for response in self.call_nodes(nodes.to_vec(), request).await? {
+        for response in self.call_nodes_until(nodes.to_vec(), request, *deadline).await? {
             let Response::Routes(successions) = response else { continue };
             if self.view().add_successions(&successions).is_err() {
                 self.refresh_membership().await?;
@@ -198,18 +207,40 @@ impl<E: Environment> RecordClient<E> {
                     continue;
                 }
             }
-            // Successions arrive in key order, so a full response continues at its last shard.
-            if let Some(last) =
-                successions.get(MAX_ROUTE_SUCCESSIONS - 1).and_then(|last| last.seal.successors.first())
-            {
-                next_starts.push(last.range.start.clone().max(range.start.clone()));
-            }
+            next_starts.extend(self.find_page_end(&successions, ancestor_id, range));
         }
         // Only a response that makes progress counts, so a lying node can neither stall the listing nor skip a part.
         next_starts.retain(|start| *start > range.start || self.view().is_superseded(&route.shard));
+        if !next_starts.is_empty() {
+            *deadline = deadline.saturating_add(ROUTE_PAGE_US);
+        }
         let ancestor = self.view().read_directory(|directory| directory.get_shard(&ancestor_id));
         next_starts.extend(ancestor.and_then(|ancestor| ancestor.descriptor.range.end.clone()));
         Ok(next_starts.into_iter().min())
+    }
+
+    /// Returns the key at which a listing continues after `page`, or `None` unless the page is full of different sealed
+    /// shards in `range` that descend from `ancestor_id`. The view skips known seals unverified, so only its own
+    /// descriptors count. A lying node then cannot make a page cover fewer shards than an honest one does.
+    fn find_page_end(
+        &self,
+        page: &[Arc<Succession>],
+        ancestor_id: ShardId,
+        range: &KeyRange,
+    ) -> Option<Vec<u8>> {
+        let (mut ids, mut end) = (BTreeSet::new(), range.start.clone());
+        for succession in page.get(..MAX_ROUTE_SUCCESSIONS)? {
+            let shard = self.view().get_shard(&succession.parent())?;
+            let is_descendant = shard.id == ancestor_id
+                || shard.descriptor.origin.is_some_and(|origin| ids.contains(&origin.parent));
+            let is_in_range = shard.descriptor.range.overlaps(range);
+            if !(is_descendant && is_in_range && self.view().is_sealed(&shard.id) && ids.insert(shard.id)) {
+                return None;
+            }
+            // Successions arrive in key order, so the listing continues at the last shard.
+            end = end.max(shard.descriptor.range.start.clone());
+        }
+        Some(end)
     }
 
     /// Returns the shard that holds the tree key `key`, confirmed by a quorum unless it is forked or may have lost writes.
@@ -230,22 +261,6 @@ impl<E: Environment> RecordClient<E> {
             writer: page.head.head.signer.node,
             counter: page.head.head.counter,
         })
-    }
-
-    /// Returns the valid evidence that nodes of several labs hold, sorted by id.
-    pub async fn list_evidence(&self) -> Result<Vec<Verified<Evidence>>> {
-        let own_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&self.lab()), 1);
-        let nodes = [own_nodes, self.select_pool_nodes(SAMPLED_LAB_COUNT)].concat();
-        let responses = self.call_nodes(nodes, Request::ListEvidence).await?;
-        self.refresh_membership().await?;
-        let (membership, mut evidence_by_id) = (self.get_membership(), BTreeMap::new());
-        for response in responses {
-            let Response::Evidence(list) = response else { continue };
-            let valid =
-                list.into_iter().filter(|evidence| evidence.verify(&membership, self.verifier()).is_ok());
-            evidence_by_id.extend(valid.map(|evidence| (evidence.compute_id(), Verified::new(evidence))));
-        }
-        Ok(evidence_by_id.into_values().collect())
     }
 
     /// Splits `shard` of this client's lab before the tree key `key`, or at its median.
@@ -333,7 +348,15 @@ impl<E: Environment> RecordClient<E> {
     /// Returns the responses of up to four of `nodes`. If all of them fail before the timeout, it calls one other
     /// directory node of each lab.
     async fn call_nodes(&self, nodes: Vec<NodeId>, request: Request) -> Result<Vec<Response>> {
-        let deadline = self.compute_deadline();
+        self.call_nodes_until(nodes, request, self.compute_deadline()).await
+    }
+
+    async fn call_nodes_until(
+        &self,
+        nodes: Vec<NodeId>,
+        request: Request,
+        deadline: Timestamp,
+    ) -> Result<Vec<Response>> {
         let call_node = async |node| {
             self.call_until(node, request.clone(), deadline).await.map_err(|answer| (node, answer))
         };

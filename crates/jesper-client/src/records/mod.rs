@@ -12,6 +12,7 @@ mod circuit_breaker;
 mod control;
 mod discovery_limits;
 mod environment;
+mod evidence_listing;
 mod exchange;
 mod fetch;
 mod forks;

@@ -1,6 +1,7 @@
 //! Runs the record layer without I/O against scripted members, honest and lying.
 
 mod driver;
+mod evidence_pages;
 mod fake_pool;
 mod lying_replicas;
 mod overload;

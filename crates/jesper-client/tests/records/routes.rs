@@ -59,6 +59,55 @@ fn a_node_that_repeats_one_succession_does_not_end_a_listing() {
 }
 
 #[test]
+fn a_node_that_pads_its_pages_does_not_prolong_a_listing() {
+    let mut pool = FakePool::new();
+    let directory = split_shards(&mut pool, 0..100);
+    let last_shard = directory.list_shards(&pool.owner(), &KeyRange::full()).pop().unwrap().id;
+    let lineage = directory.get_lineage(&last_shard);
+    for is_forged in [true, false] {
+        let (mut liar, mut page_count) = (None, 0);
+        let shard_count = count_listed_shards(&pool, |node, request| {
+            let mut successions = answer_routes(&directory, request);
+            if let Request::Routes { range, .. } = request
+                && *liar.get_or_insert(node) == node
+            {
+                page_count += 1;
+                assert_eq!(page_count, 1, "the padded page has continued the listing");
+                // The last item starts just after the requested key. It is an unsigned seal, or the next true one.
+                let mut last = Succession::clone(&lineage[usize::from(!is_forged)]);
+                if is_forged {
+                    last.seal.successors[0].range.start = [&range.start[..], &[0]].concat();
+                }
+                successions.resize(MAX_ROUTE_SUCCESSIONS - 1, lineage[0].clone());
+                successions.push(last.into());
+            }
+            Response::Routes(successions)
+        });
+        assert_eq!(shard_count, 101);
+    }
+}
+
+#[test]
+fn the_pages_of_a_listing_share_one_deadline() {
+    let mut pool = FakePool::new();
+    let directory = split_shards(&mut pool, 0..SPLIT_COUNT);
+    let client = create_client(&pool);
+    let (environment, mut answered_range) = (client.environment(), None);
+    let started_at = environment.get_time();
+    // The first page takes 9 of the 10 seconds, and the second one never arrives.
+    let result = run_operation(&client, client.list_shards(pool.owner(), &KeyRange::full()), |_, request| {
+        let Request::Routes { range, .. } = request else { panic!("unexpected request {request:?}") };
+        if answered_range.get_or_insert_with(|| range.clone()) != range {
+            return Reaction::Ignore;
+        }
+        environment.set_time(started_at + 9_000_000);
+        Response::Routes(answer_routes(&directory, request)).into()
+    });
+    assert!(result.is_err());
+    assert_eq!(environment.get_time() - started_at, 12_000_000);
+}
+
+#[test]
 fn a_sample_transfers_the_lineage_once_and_waits_for_no_silent_node() {
     let mut pool = FakePool::new();
     let directory = split_shards(&mut pool, 0..100);

@@ -94,6 +94,13 @@ fn an_added_variant_keeps_earlier_samples_and_a_changed_field_does_not() {
     assert_eq!(find_changed_sample::<Swapped>("Message", &samples.text), samples.text.lines().next());
 }
 
+/// Returns the encoding of one sample for each variant in `T`, at any depth.
+pub fn generate_samples<T: BorshDeserialize + BorshSerialize + Debug>() -> Vec<Vec<u8>> {
+    let mut samples = Samples::default();
+    samples.add_variants::<T>("Sample");
+    Vec::from_iter(samples.text.lines().map(|line| parse_bytes(line.split(" | ").nth(2).unwrap())))
+}
+
 fn get_pin_path(level: Level) -> String {
     format!("{}/../../tests/compatibility/wire-{level}.txt", env!("CARGO_MANIFEST_DIR"))
 }

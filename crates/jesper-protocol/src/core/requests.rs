@@ -15,6 +15,8 @@ use crate::{
 
 /// A redirect carries at most this many successions. It is repeated for every request of a client with old routes.
 const MAX_REDIRECT_SUCCESSIONS: usize = 32;
+/// With its last item, such a list still fits into a frame.
+const MAX_EVIDENCE_LIST_BYTES: usize = 31 << 20;
 
 impl Core {
     /// Handles a request from an authenticated caller. Every `token` gets exactly one reply.
@@ -153,9 +155,16 @@ impl Core {
                 self.gossip.publish_evidence(&mut self.context, evidence).map_err(refuse_as_invalid)?;
                 Some(Response::Done)
             }
-            Request::ListEvidence => {
-                Some(Response::Evidence(self.list_evidence().map(|(evidence, _)| evidence.clone()).collect()))
-            }
+            Request::ListEvidence => Some(Response::Evidence(self.gossip.list_evidence_page(
+                &mut self.context,
+                &[],
+                MAX_EVIDENCE_LIST_BYTES,
+            ))),
+            Request::MissingEvidence(ids) => Some(Response::Evidence(self.gossip.list_evidence_page(
+                &mut self.context,
+                &ids,
+                wire::EVIDENCE_PAGE_BYTES,
+            ))),
             Request::Deliver(commit) => {
                 let response =
                     self.deliver_commit(principal.lab(), &commit).unwrap_or_else(Response::Refused);

@@ -4,7 +4,7 @@
 //! A flood through the pool costs every node about 18 packets, so only the first item of a burst takes it. Every item is
 //! flooded among the directory nodes, which pass a round's items to their labs in one message per node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::*;
 use rand::seq::IteratorRandom;
@@ -15,6 +15,7 @@ use super::{
     message::{send_batches, send_message},
     overlay::Group,
 };
+use crate::work_shares::get_encoded_length;
 use crate::{context::Context, gossip_message::ForkTime};
 
 /// An item that follows another one within this time belongs to a burst.
@@ -33,6 +34,35 @@ impl Gossip {
     /// Returns the evidence, sorted by id, each with the time at which this node first held it.
     pub(crate) fn list_evidence(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
         self.evidence.iter()
+    }
+
+    /// Returns items that are not in `sorted_ids`, up to the one that reaches `page_bytes`. Offenders get equal shares of
+    /// the page, and their small items come first, so padded evidence hides no other.
+    pub(crate) fn list_evidence_page(
+        &self,
+        context: &mut Context,
+        sorted_ids: &[Hash],
+        page_bytes: usize,
+    ) -> Vec<Evidence> {
+        let items = self.evidence.iter_with_ids().filter(|(id, _)| sorted_ids.binary_search(id).is_err());
+        let mut items = Vec::from_iter(items.map(|(id, (evidence, _))| {
+            // Each node has another order, so a client that asks several at once gets few duplicates.
+            (get_encoded_length(evidence), id[0] ^ context.me.node.key.0[0], evidence)
+        }));
+        context.budgets.work_shares.add_work(items.len() as u64);
+        items.sort_by_key(|&(byte_count, order, _)| (byte_count.ilog2(), order));
+        let mut offender_bytes = BTreeMap::<LabId, u64>::new();
+        let mut items = Vec::from_iter(items.into_iter().map(|(byte_count, _, evidence)| {
+            let total_bytes = offender_bytes.entry(evidence.offender()).or_default();
+            (std::mem::replace(total_bytes, *total_bytes + byte_count), byte_count, evidence)
+        }));
+        items.sort_by_key(|&(earlier_bytes, ..)| earlier_bytes);
+        let mut total_bytes = 0;
+        let page = items.into_iter().take_while(|&(_, byte_count, _)| {
+            total_bytes += byte_count;
+            total_bytes - byte_count < page_bytes as u64
+        });
+        page.map(|(.., evidence)| evidence.clone()).collect()
     }
 
     /// Returns the evidence of a fork in `term` that overlaps the shard of `descriptor`.

@@ -247,6 +247,36 @@ fn empty_disk_does_not_restart_an_ended_penalty() {
     assert!(!is_penalized(&Gossip::new(&mut context), &context));
 }
 
+#[test]
+fn pages_of_evidence_are_bounded_and_start_with_the_unpadded_items() {
+    let mut network = Network::new(&[1; 6]);
+    let create_padded_fork = |index: u8| {
+        let range = KeyRange { start: vec![index], end: Some(vec![index; 30_000]) };
+        let descriptor = Descriptor { range, ..network.get_first_descriptor() };
+        let branches = [1, 2].map(|byte| Branch {
+            head: network.certify_head(&descriptor, 0, |head| head.tree_root = [byte; 32]).head,
+            descriptor: descriptor.clone(),
+        });
+        Evidence::new_fork(branches, Conflict::SameCounter)
+    };
+    let (padded_forks, fork) =
+        (Vec::from_iter((0..40).map(create_padded_fork)), network.create_fork(1, [1, 2]));
+    let (gossip, context) = network.nodes.values_mut().next().unwrap();
+    for evidence in padded_forks.into_iter().chain([fork.clone()]) {
+        gossip.publish_evidence(context, evidence).unwrap();
+    }
+    let (mut ids, mut page_lengths) = (Vec::new(), Vec::new());
+    while ids.len() < 41 {
+        let page = gossip.list_evidence_page(context, &ids, wire::EVIDENCE_PAGE_BYTES);
+        assert_eq!(page[0].compute_id() == fork.compute_id(), ids.is_empty());
+        ids.extend(page.iter().map(Evidence::compute_id));
+        ids.sort();
+        page_lengths.push(page.len());
+    }
+    assert_eq!(page_lengths, [19, 18, 4]);
+    assert_eq!(ids, gossip.evidence.list_ids());
+}
+
 /// The node learns of the shard late, as a new replica does. Of its neighbours, only directory nodes hold the excess fork.
 #[test]
 fn late_excess_fork_does_not_restart_an_ended_penalty() {

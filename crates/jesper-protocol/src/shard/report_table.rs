@@ -113,6 +113,44 @@ mod tests {
     use crate::test_values::*;
 
     #[test]
+    fn only_a_replica_keeps_a_list_of_writers_and_only_a_short_one() {
+        let descriptor = &TestLineage::new().shard.descriptor;
+        let replica = descriptor.replicas[0].node;
+        let writer = NodeId { lab: descriptor.owner, ..replica };
+        for (node, length, is_kept) in [
+            (replica, MAX_REACHABLE_WRITERS, true),
+            (replica, MAX_REACHABLE_WRITERS + 1, false),
+            (writer, 1, false),
+        ] {
+            let report = Report { reachable_writers: Some(vec![writer; length]), ..Report::default() };
+            let mut reports = ReportTable::default();
+            reports.insert_bounded(
+                descriptor,
+                descriptor.replicas[1].node.lab,
+                node,
+                report.into(),
+                START_TIME,
+            );
+            assert_eq!(reports.get_entry(&node).unwrap().0.reachable_writers.is_some(), is_kept);
+        }
+    }
+
+    #[test]
+    fn another_lab_keeps_only_its_latest_reports_and_that_of_its_replica() {
+        let descriptor = &TestLineage::new().shard.descriptor;
+        let (replica, own_lab) = (descriptor.replicas[0].node, descriptor.owner);
+        let mut reports = ReportTable::default();
+        reports.insert_bounded(descriptor, own_lab, replica, Arc::default(), 0);
+        let build_node = |lab, index| NodeId { lab, key: PublicKey([index; 32]) };
+        for (index, lab) in (1..=100).flat_map(|index| [(index, own_lab), (index, replica.lab)]) {
+            reports.insert_bounded(descriptor, own_lab, build_node(lab, index), Arc::default(), index.into());
+        }
+        let count_reports = |lab| reports.iter().filter(|(node, _)| node.lab == lab).count();
+        assert_eq!([own_lab, replica.lab].map(count_reports), [100, MAX_REPORTS_PER_LAB + 1]);
+        assert!([replica, build_node(replica.lab, 100)].iter().all(|node| reports.get_entry(node).is_some()));
+    }
+
+    #[test]
     fn a_report_counts_only_for_its_incarnation_and_from_its_arrival() {
         let [member] = build_members();
         let mut reports = ReportTable::default();

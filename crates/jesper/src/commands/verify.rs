@@ -44,7 +44,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     };
     let path = arguments.file.display();
     let describe_read_error = || format!("cannot read {path}");
-    let (mut file, mut bytes) = (File::open(&arguments.file).with_context(describe_read_error)?, Vec::new());
+    let (file, mut bytes) = (File::open(&arguments.file).with_context(describe_read_error)?, Vec::new());
     (&file)
         .take(EXPORT_FORMAT.magic.len() as u64)
         .read_to_end(&mut bytes)
