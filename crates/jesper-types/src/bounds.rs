@@ -13,8 +13,6 @@ use crate::MembershipUpdate;
 
 /// Exceeds the size of all node lists and key rings that a node keeps of one lab.
 pub const MAX_UPDATE_LIST_BYTES: usize = 10 << 20;
-/// Approximates the memory of a decoded membership update beyond its encoding, which can have as few as 8 bytes.
-pub const UPDATE_OVERHEAD_BYTES: usize = 1536;
 
 macro_rules! define_list_decoders {
     ($($(#[$doc:meta])* $name:ident: $max_length:expr;)*) => {$(

@@ -81,22 +81,13 @@ impl<E: Environment> RecordClient<E> {
         let (membership, mut offender_bytes) = (self.get_membership(), BTreeMap::<LabId, usize>::new());
         while self.environment().get_time() < deadline {
             let known_ids = Vec::from_iter(listing.lock().keys().copied());
-            let (response, is_paged) =
-                match self.call_until(node, Request::MissingEvidence(known_ids.clone()), deadline).await {
-                    Err(NodeOutcome::Refused(Refusal::UnknownRequest { .. })) => {
-                        (self.call_until(node, Request::ListEvidence, deadline).await?, false)
-                    }
-                    // A page can use up the lab's share of the node.
-                    Err(NodeOutcome::Refused(Refusal::Overloaded { retry_after_ms }))
-                        if !known_ids.is_empty() =>
-                    {
-                        let retry_time =
-                            self.environment().get_time() + 1000 * u64::from(retry_after_ms.max(10));
-                        self.environment().sleep_until(retry_time.min(deadline)).await;
-                        continue;
-                    }
-                    result => (result?, true),
-                };
+            let request = Request::MissingEvidence(known_ids.clone());
+            let (response, is_paged) = match self.call_until_admitted(node, &request, deadline).await {
+                Err(NodeOutcome::Refused(Refusal::UnknownRequest { .. })) => {
+                    (self.call_until_admitted(node, &Request::ListEvidence, deadline).await?, false)
+                }
+                result => (result?, true),
+            };
             let Response::Evidence(items) = response else {
                 return Err(Violation::UnexpectedResponse.into());
             };

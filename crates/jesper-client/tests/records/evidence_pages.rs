@@ -56,19 +56,21 @@ fn a_listing_has_all_pages_although_the_first_node_omits_or_forges_them() {
         fork.branches[0].head.signature.bytes[0] ^= 1;
     }
     for lie in [Vec::new(), unsigned_forks] {
-        let (mut liar, mut refused_requests) = (None, BTreeSet::new());
-        let (ids, _) = list_ids(&pool, |node, request| {
+        let (mut liar, mut refusal_count) = (None, 0);
+        let (ids, duration) = list_ids(&pool, |node, request| {
             let Request::MissingEvidence(known_ids) = request else { panic!("unexpected {request:?}") };
             if *liar.get_or_insert(node.lab) == node.lab {
                 Response::Evidence(lie.clone()).into()
-            } else if !known_ids.is_empty() && refused_requests.insert((node, known_ids.len())) {
+            } else if !known_ids.is_empty() && refusal_count < 200 {
+                refusal_count += 1;
                 // The honest nodes need longer than the time that a straggler gets.
-                Response::Refused(Refusal::Overloaded { retry_after_ms: 600 }).into()
+                Response::Refused(Refusal::Overloaded { retry_after_ms: 100 }).into()
             } else {
                 answer_page(&forks, known_ids)
             }
         });
         assert_eq!(ids, forks.iter().map(Evidence::compute_id).collect());
+        assert!(duration > 1_000_000, "{duration}");
     }
 }
 

@@ -2,10 +2,11 @@
 //! a busy iteration.
 
 use jesper_net::MAX_FRAME_BYTES;
+use jesper_protocol::gossip::GossipMessage;
 use jesper_protocol::message::FetchReply;
 use jesper_protocol::{DistributionMessage, PeerMessage, ShardMessage};
 use jesper_types::RECEIPTS_NAMESPACE;
-use jesper_types::wire::{Request, Response};
+use jesper_types::wire::{LockAction, Request, Response};
 
 use super::{Class, Cost};
 use crate::Input;
@@ -13,6 +14,8 @@ use crate::Input;
 const FRAME_US: u64 = 4;
 const BYTES_PER_US: u64 = 400;
 const RELAYED_BYTES_PER_US: u64 = 1600;
+/// The memory of a decoded certificate beyond its encoding, which can have as few as 8 bytes.
+const UPDATE_OVERHEAD_BYTES: usize = 1536;
 /// A signature check and the update of a whole tree path.
 const COMMIT_US: u64 = 30;
 const MUTATION_US: u64 = 8;
@@ -37,7 +40,9 @@ pub fn estimate_input_cost<R>(input: &Input<R>) -> Option<Cost> {
         }
         _ => return None,
     };
-    let cpu_us = FRAME_US + work_us + byte_count / BYTES_PER_US;
+    // The queues are bounded by this estimate, so it must cover the memory too.
+    let overhead_bytes = (count_updates(input) * UPDATE_OVERHEAD_BYTES) as u64;
+    let cpu_us = FRAME_US + work_us + (byte_count + overhead_bytes) / BYTES_PER_US;
     Some(Cost { lab, class, cpu_us, disk_bytes: if is_commit { byte_count } else { 0 } })
 }
 
@@ -47,6 +52,19 @@ pub fn estimate_response_cost(response: &Response) -> u64 {
     let values = page.records.iter().filter_map(|record| record.value.as_ref());
     let byte_count: usize = values.map(|value| value.len()).sum();
     page.records.len() as u64 * SERVED_RECORD_US + byte_count as u64 / BYTES_PER_US
+}
+
+fn count_updates<R>(input: &Input<R>) -> usize {
+    match input {
+        Input::Message { message: PeerMessage::Gossip(GossipMessage::Membership(updates)), .. }
+        | Input::Request {
+            request:
+                Request::PublishMembership(updates)
+                | Request::LockMembership { action: LockAction::Publish(updates), .. },
+            ..
+        } => updates.len(),
+        _ => 0,
+    }
 }
 
 fn estimate_request_cost(request: &Request) -> u64 {

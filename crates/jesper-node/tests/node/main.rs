@@ -6,4 +6,5 @@ mod forgeries;
 mod harness;
 mod lifecycle;
 mod overload;
+mod padded_input;
 mod wire_format;

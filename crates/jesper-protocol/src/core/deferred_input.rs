@@ -40,15 +40,22 @@ pub(super) struct DeferredInput {
 #[derive(Default)]
 struct MessageQueue {
     /// Each message with its sender, its size and the reads that it waits for.
-    messages: VecDeque<(NodeId, PeerMessage, u64, Option<ReadTicket>)>,
+    messages: VecDeque<(NodeId, QueuedMessage, u64, Option<ReadTicket>)>,
     byte_count: u64,
+}
+
+enum QueuedMessage {
+    Decoded(PeerMessage),
+    /// Decoded updates can take 17 times their encoded size, so they wait as bytes.
+    Updates(Vec<u8>),
 }
 
 /// A client's request to publish membership updates.
 struct Publication {
     token: u64,
     lab: LabId,
-    remaining_parts: VecDeque<Vec<MembershipUpdate>>,
+    /// Encoded, as in [`QueuedMessage::Updates`].
+    remaining_parts: VecDeque<Vec<u8>>,
     first_error: Option<MembershipError>,
 }
 
@@ -109,7 +116,7 @@ impl Core {
         self.advance_publication(Publication {
             token,
             lab,
-            remaining_parts: split_list(updates),
+            remaining_parts: split_list(updates).iter().map(encode).collect(),
             first_error: None,
         });
         Ok(())
@@ -134,6 +141,12 @@ impl Core {
                 && let Some((from, message, byte_count, _)) = queue.messages.pop_front()
             {
                 queue.byte_count -= byte_count;
+                let message = match message {
+                    QueuedMessage::Decoded(message) => message,
+                    QueuedMessage::Updates(bytes) => {
+                        PeerMessage::Gossip(GossipMessage::Membership(decode_part(&bytes)))
+                    }
+                };
                 self.process_charged_message(Some(account), from, message);
             }
             if !queue.messages.is_empty() {
@@ -195,6 +208,12 @@ impl Core {
         if queue.byte_count < MAX_QUEUE_BYTES {
             let byte_count = MESSAGE_OVERHEAD_BYTES + get_encoded_length(&message);
             queue.byte_count += byte_count;
+            let message = match message {
+                PeerMessage::Gossip(GossipMessage::Membership(updates)) => {
+                    QueuedMessage::Updates(encode(&updates))
+                }
+                message => QueuedMessage::Decoded(message),
+            };
             queue.messages.push_back((from, message, byte_count, ticket));
         }
     }
@@ -223,8 +242,9 @@ impl Core {
             (&mut self.context, Account { lab: publication.lab, class: WorkClass::Request });
         let previous = context.switch_account(Some(account));
         while context.has_work_share(account)
-            && let Some(updates) = publication.remaining_parts.pop_front()
+            && let Some(bytes) = publication.remaining_parts.pop_front()
         {
+            let updates = decode_part(&bytes);
             context.budgets.work_shares.add_work(estimate_verification_us(&updates));
             let error = self.gossip.publish_membership(context, updates).err();
             publication.first_error = publication.first_error.or(error);
@@ -242,6 +262,11 @@ impl Core {
 
 pub(super) fn estimate_verification_us<T: BorshSerialize>(items: &[T]) -> u64 {
     SIGNED_ITEM_US * items.len() as u64 + get_encoded_length(&items) / VERIFIED_BYTES_PER_US
+}
+
+/// Only an update that no frame can deliver exceeds a decoding bound.
+fn decode_part(bytes: &[u8]) -> Vec<MembershipUpdate> {
+    decode(bytes).unwrap_or_default()
 }
 
 /// Each part ends at the first item past [`MAX_PART_US`].
