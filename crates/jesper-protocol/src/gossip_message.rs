@@ -23,15 +23,15 @@ pub enum GossipMessage {
     Membership(#[borsh(deserialize_with = "bounds::decode_updates")] Vec<MembershipUpdate>),
     /// The sorted ids of the evidence that the sender holds.
     EvidenceRequest(#[borsh(deserialize_with = "bounds::decode_inventory")] Vec<Hash>),
-    Evidence(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Evidence>),
+    Evidence(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Evidence>),
     /// A fork that not all nodes keep, with the time at which the sender first held it.
     ExcessEvidence(Evidence, Timestamp),
     /// Per owner, the checksum of its routes and sizes. Answered by `DirectoryRequest`s.
     OwnerChecksums(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<(LabId, u64)>),
     /// The sender's newest shards of one owner, each with the counter of the size that it holds.
-    DirectoryRequest(#[borsh(deserialize_with = "bounds::decode_inventory")] Vec<(ShardId, Option<Counter>)>),
+    DirectoryRequest(#[borsh(deserialize_with = "bounds::decode_payload")] Vec<(ShardId, Option<Counter>)>),
     /// Parents come before their successors.
-    Successions(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Arc<Succession>>),
+    Successions(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Arc<Succession>>),
     Sizes(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Arc<ShardSize>>),
     /// To a directory node of the sender's lab.
     UsageRequest,

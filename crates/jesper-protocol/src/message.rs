@@ -31,7 +31,7 @@ pub enum PeerMessage {
     /// The sender is shutting down; its lab's other nodes take over its shards.
     Leaving,
     RequestLineage(LineageRequest),
-    Lineage(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Arc<Succession>>),
+    Lineage(#[borsh(deserialize_with = "bounds::decode_payload")] Vec<Arc<Succession>>),
     /// Heads that the sender holds outside its logs.
     CompareHeads(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Signed<Head>>),
     /// The counters and hashes of those that the sender now holds too, or of whose term it has fork evidence.

@@ -41,7 +41,7 @@ define_list_decoders! {
     decode_page: 4096;
     /// A few items per lab, per node or per shard of one owner, or a batch of gossip.
     decode_batch: 1 << 16;
-    /// Small items for each shard or item of evidence that a node holds.
+    /// The ids of all evidence that a node holds, the hashes of a page of heads, or a lineage in a proof file.
     decode_inventory: 1 << 20;
     /// The pages or records of a proof file, which take about as much memory as space in the file.
     decode_file_items: 1 << 24;
@@ -56,7 +56,7 @@ define_value_decoders! {
     decode_medium: 2 << 20;
     /// A record's value, or the body of a commit without mutations.
     decode_large: 8 << 20;
-    /// A payload, or a list of large items, that can fill a frame.
+    /// A payload, or a list whose items take about their size in memory, that can fill a frame.
     decode_payload: 32 << 20;
 }
 

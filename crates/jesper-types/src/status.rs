@@ -21,16 +21,16 @@ pub struct NodeStatus {
     pub quarantine: Vec<QuarantinedData>,
     /// Whether another process with this node's key has recently run or tried to start.
     pub has_clone: bool,
-    #[borsh(deserialize_with = "bounds::decode_inventory")]
+    #[borsh(deserialize_with = "bounds::decode_payload")]
     pub shards: Vec<ShardStatus>,
     /// Retained bytes per owner, as used for quotas.
     #[borsh(deserialize_with = "bounds::decode_batch")]
     pub usage: Vec<(LabId, u64)>,
     /// Evidence ids with the time at which this node first held them.
-    #[borsh(deserialize_with = "bounds::decode_inventory")]
+    #[borsh(deserialize_with = "bounds::decode_payload")]
     pub evidence: Vec<(Hash, Timestamp)>,
     /// Peers that failed this node's probes or audits, most recent last.
-    #[borsh(deserialize_with = "bounds::decode_inventory")]
+    #[borsh(deserialize_with = "bounds::decode_payload")]
     pub suspicions: Vec<Suspicion>,
     /// The labs that a recent fork limits to the base tier.
     #[borsh(deserialize_with = "bounds::decode_batch")]

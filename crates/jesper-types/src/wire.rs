@@ -234,7 +234,7 @@ pub enum Response {
     Freshness(Freshness),
     Routes(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Arc<Succession>>),
     Membership(#[borsh(deserialize_with = "bounds::decode_update_page")] Vec<MembershipUpdate>),
-    Evidence(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<Evidence>),
+    Evidence(#[borsh(deserialize_with = "bounds::decode_payload")] Vec<Evidence>),
     Status(Box<NodeStatus>),
     Service(#[borsh(deserialize_with = "bounds::decode_payload")] Bytes),
     Refused(Refusal),
@@ -252,7 +252,7 @@ pub enum Response {
     UploadStatus(UploadStatus),
     /// The node's signature on a [`crate::Vote`].
     Vote(crate::Signature),
-    Confirmation(Box<crate::Confirmation>),
+    Confirmation(#[borsh(deserialize_with = "bounds::decode_small")] Box<crate::Confirmation>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
