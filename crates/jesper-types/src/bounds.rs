@@ -54,7 +54,7 @@ define_value_decoders! {
     decode_evidence: 128 << 10;
     /// An error message or a log, a membership update, a promise, a task definition, or a table with an entry per lab.
     decode_medium: 2 << 20;
-    /// A record's value, or the body of a commit without mutations.
+    /// A record's value, the body of a commit without mutations, or a tally.
     decode_large: 8 << 20;
     /// A payload, or a list whose items take about their size in memory, that can fill a frame.
     decode_payload: 32 << 20;

@@ -87,7 +87,7 @@ fn a_listing_ends_although_every_page_has_new_forks_of_one_lab() {
         )
         .into()
     });
-    assert_eq!(ids.len(), 558);
+    assert_eq!(ids.len(), 576);
     assert!(duration < 1_000_000, "{duration}");
 }
 

@@ -31,9 +31,9 @@ pub type Tiers = BTreeMap<LabId, usize>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TallyReport {
     /// Accepted results by the worker's lab, then by requester.
-    #[borsh(deserialize_with = "bounds::decode_payload")]
+    #[borsh(deserialize_with = "bounds::decode_large")]
     pub counts: BTreeMap<LabId, BTreeMap<LabId, u64>>,
-    #[borsh(deserialize_with = "bounds::decode_payload")]
+    #[borsh(deserialize_with = "bounds::decode_large")]
     pub unread_shards: Vec<UnreadShard>,
     /// The number of `_receipts` records that failed verification and count nothing.
     pub invalid_count: u64,
