@@ -16,6 +16,9 @@ At 0.5.0, 13 of over 100 lists and byte strings in messages had a bound. Each ha
 
 A bound alone does not limit what a node keeps: 64 KiB for each of 16,384 shards is 1 GiB. The table of reports and the queues therefore have their own limits.
 
+The first bound on a range's ends was 64 KiB. An S3 user's `start-after` can be longer, and would have closed the connections that all of the gateway's users share.
+The decoder now admits 2 MiB, and the node refuses a read with more than 8 KiB.
+
 ## The test
 
 `decoding_bounds.rs` takes the samples that pin the wire format, raises each length past a frame and repeats the item. The decoder must fail with a limit, and the longest accepted

@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 
 /// A list reserves at most this much memory before its items arrive.
 const MAX_RESERVED_BYTES: usize = 1 << 20;
-/// Exceeds every bound of a shard's range. Nodes hold fork evidence whose invented ranges have up to this size.
-const MAX_RANGE_KEY_BYTES: usize = 64 << 10;
+/// Exceeds any argument or HTTP request, so a user's long prefix gets a refusal, and closes no shared connection.
+const MAX_RANGE_KEY_BYTES: usize = 2 << 20;
 /// Exceeds [`crate::MAX_PROOF_BYTES`], so that the verifier names the error of a slightly larger proof.
 const MAX_ENCODED_PROOF_BYTES: usize = 2 << 20;
 

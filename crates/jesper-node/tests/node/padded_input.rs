@@ -37,6 +37,24 @@ async fn a_node_rejects_padded_reports_and_lists_of_unsigned_certificates() {
 }
 
 #[tokio::test]
+async fn a_long_bound_of_a_range_is_refused_and_closes_no_connection() {
+    let pool = TestPool::start(1).await;
+    let (client, node) = (pool.connect_client(0), pool.get_node(0).id);
+    let shard = client.get_membership().get_lab(&client.lab()).unwrap().first_descriptor.compute_id();
+    let range = KeyRange::prefix([b"raw\0".as_slice(), &[b'x'; 500_000]].concat());
+    for request in [
+        Request::ReadBarrier { shard, range: range.clone(), nonce: Default::default() },
+        Request::Freshness { shard, range },
+    ] {
+        wait_until(async || {
+            let error = client.call_node(node, request.clone()).await.unwrap_err();
+            error.to_string().contains("a bound of the range exceeds 8192 bytes")
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn another_lab_lists_padded_forks_in_pages() {
     const FORK_COUNT: u8 = 40;
     let pool = TestPool::start(1).await;

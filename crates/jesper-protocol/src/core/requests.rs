@@ -15,6 +15,8 @@ use crate::{
 
 /// A redirect carries at most this many successions. It is repeated for every request of a client with old routes.
 const MAX_REDIRECT_SUCCESSIONS: usize = 32;
+/// Far exceeds every key. A shard holds thousands of waiting reads and barriers with their ranges.
+const MAX_RANGE_BOUND_BYTES: usize = 8 << 10;
 /// With its last item, such a list still fits into a frame.
 const MAX_EVIDENCE_LIST_BYTES: usize = 31 << 20;
 
@@ -265,6 +267,11 @@ impl Core {
         id: &ShardId,
         range: &KeyRange,
     ) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
+        if range.end.iter().chain([&range.start]).any(|bound| bound.len() > MAX_RANGE_BOUND_BYTES) {
+            return Err(Refusal::Invalid(format!(
+                "a bound of the range exceeds {MAX_RANGE_BOUND_BYTES} bytes"
+            )));
+        }
         if let Some(local) = self.shards.get_mut(id) {
             return Ok((local, &mut self.context, &mut self.gossip));
         }
