@@ -43,7 +43,7 @@ async fn a_long_bound_of_a_range_is_refused_and_closes_no_connection() {
     let shard = client.get_membership().get_lab(&client.lab()).unwrap().first_descriptor.compute_id();
     let range = KeyRange::prefix([b"raw\0".as_slice(), &[b'x'; 500_000]].concat());
     for request in [
-        Request::ReadBarrier { shard, range: range.clone(), nonce: Default::default() },
+        Request::ReadBarrier { shard, range: range.clone(), nonce: BarrierNonce([0; 2]) },
         Request::Freshness { shard, range },
     ] {
         wait_until(async || {
