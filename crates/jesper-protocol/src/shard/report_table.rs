@@ -4,13 +4,46 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_types::*;
 
+use super::promise_state::MAX_CANDIDATE_COUNT;
 use crate::message::Report;
+
+/// The promised candidates, the writer of the settled term and the signer of the last head.
+const MAX_REACHABLE_WRITERS: usize = MAX_CANDIDATE_COUNT + 2;
+/// Besides its replica's. Every node of the owner is a member, and a lab can list thousands.
+const MAX_REPORTS_PER_LAB: usize = 2 * wire::MAX_PROBED_WRITERS;
 
 /// Has the members' reports, on the writer also the learners', and before a forced seal the donors'.
 #[derive(Default)]
 pub(super) struct ReportTable(BTreeMap<NodeId, (Arc<Report>, Timestamp)>);
 
 impl ReportTable {
+    /// As [`Self::insert`], but bounds what another lab than `own_lab` can make this node keep.
+    pub fn insert_bounded(
+        &mut self,
+        descriptor: &Descriptor,
+        own_lab: LabId,
+        node: NodeId,
+        mut report: Arc<Report>,
+        now: Timestamp,
+    ) {
+        // Only a replica's list counts, and without one it confirms no writer's failure.
+        let is_usable =
+            |nodes: &Vec<_>| descriptor.has_replica_node(&node) && nodes.len() <= MAX_REACHABLE_WRITERS;
+        if !report.reachable_writers.as_ref().is_none_or(is_usable) {
+            Arc::make_mut(&mut report).reachable_writers = None;
+        }
+        if node.lab != own_lab && !self.0.contains_key(&node) {
+            let is_evictable = |other: &NodeId| other.lab == node.lab && !descriptor.has_replica_node(other);
+            let entries = self.0.iter().filter(|(other, _)| is_evictable(other));
+            if entries.clone().count() >= MAX_REPORTS_PER_LAB
+                && let Some((&oldest, _)) = entries.min_by_key(|(_, (_, received_at))| *received_at)
+            {
+                self.0.remove(&oldest);
+            }
+        }
+        self.insert(node, report, now);
+    }
+
     pub fn insert(&mut self, node: NodeId, report: Arc<Report>, now: Timestamp) {
         self.0.insert(node, (report, now));
     }
@@ -78,6 +111,44 @@ impl Report {
 mod tests {
     use super::*;
     use crate::test_values::*;
+
+    #[test]
+    fn only_a_replica_keeps_a_list_of_writers_and_only_a_short_one() {
+        let descriptor = &TestLineage::new().shard.descriptor;
+        let replica = descriptor.replicas[0].node;
+        let writer = NodeId { lab: descriptor.owner, ..replica };
+        for (node, length, is_kept) in [
+            (replica, MAX_REACHABLE_WRITERS, true),
+            (replica, MAX_REACHABLE_WRITERS + 1, false),
+            (writer, 1, false),
+        ] {
+            let report = Report { reachable_writers: Some(vec![writer; length]), ..Report::default() };
+            let mut reports = ReportTable::default();
+            reports.insert_bounded(
+                descriptor,
+                descriptor.replicas[1].node.lab,
+                node,
+                report.into(),
+                START_TIME,
+            );
+            assert_eq!(reports.get_entry(&node).unwrap().0.reachable_writers.is_some(), is_kept);
+        }
+    }
+
+    #[test]
+    fn another_lab_keeps_only_its_latest_reports_and_that_of_its_replica() {
+        let descriptor = &TestLineage::new().shard.descriptor;
+        let (replica, own_lab) = (descriptor.replicas[0].node, descriptor.owner);
+        let mut reports = ReportTable::default();
+        reports.insert_bounded(descriptor, own_lab, replica, Arc::default(), 0);
+        let build_node = |lab, index| NodeId { lab, key: PublicKey([index; 32]) };
+        for (index, lab) in (1..=100).flat_map(|index| [(index, own_lab), (index, replica.lab)]) {
+            reports.insert_bounded(descriptor, own_lab, build_node(lab, index), Arc::default(), index.into());
+        }
+        let count_reports = |lab| reports.iter().filter(|(node, _)| node.lab == lab).count();
+        assert_eq!([own_lab, replica.lab].map(count_reports), [100, MAX_REPORTS_PER_LAB + 1]);
+        assert!([replica, build_node(replica.lab, 100)].iter().all(|node| reports.get_entry(node).is_some()));
+    }
 
     #[test]
     fn a_report_counts_only_for_its_incarnation_and_from_its_arrival() {
