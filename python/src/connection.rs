@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use jesper_client::{
-    Address, Client, Consistency, Error, GetOptions, MissingState, Object, ObjectError, ProofClaim,
-    ProvedPage, PutOptions, ReadAddress, SavedWrite, Snapshot, SnapshotCache,
+    Address, Client, Consistency, Error, GetOptions, MissingState, Object, ObjectError, ObjectView,
+    ProofClaim, ProvedPage, PutOptions, ReadAddress, SavedWrite, Snapshot, SnapshotCache,
 };
 use jesper_local_files::output_file::write_proof_file;
 use jesper_types::wire::Condition;
@@ -39,6 +39,10 @@ impl Selection {
     pub fn with_source(self, source: ReadArgument) -> Result<(Address, Self)> {
         let (address, snapshot) = source.resolve_snapshot(self.1)?;
         Ok((address, Self(self.0, snapshot, self.2)))
+    }
+
+    pub fn get_snapshot(&self) -> &Option<String> {
+        &self.1
     }
 
     pub fn get_start_order(&self) -> StartOrder {
@@ -118,7 +122,6 @@ impl Connection {
         slice: Slice,
         proof_path: Option<PathBuf>,
     ) -> Result<ObjectOutput> {
-        let address_snapshot = source.snapshot.clone();
         let (address, selection) = selection.with_source(ReadArgument(source))?;
         let object = self.open_object(&address, &selection, proof_path).await;
         self.limiter.record_read(object.as_ref().map_or(0, |object| object.info.size));
@@ -129,7 +132,7 @@ impl Connection {
             }
             range => object.stream_range(range).try_collect().await?,
         });
-        let info = self.describe_object(object.info).await.with_address_snapshot(&address_snapshot);
+        let info = self.describe_object(object.info).await.with_address_snapshot(&selection.1);
         Ok(ObjectOutput { info, value, is_stale: object.is_stale })
     }
 
@@ -151,6 +154,21 @@ impl Connection {
                 Box::pin(async { Ok(self.open_snapshot(owner, name).await?.get(key).await?) }).await
             }
             _ => Err(create_exclusion_error("snapshot", "version, allow_stale or proof")),
+        }
+    }
+
+    /// As [`Self::open_object`], for a call whose result has no `is_stale` label.
+    pub async fn open_confirmed_object(&self, address: &Address, selection: &Selection) -> Result<Object> {
+        let (owner, key) = (self.resolve_owner(Some(&address.owner)).await?, &address.key);
+        match selection {
+            &Selection(version, None, false) => {
+                let options = GetOptions { version, ..GetOptions::default() };
+                Ok(self.client.clone().with_confirmed_versions().get_with(owner, key, options).await?)
+            }
+            Selection(None, Some(name), false) => {
+                Ok(ObjectView::Snapshot(self.open_snapshot(owner, name).await?).get(key).await?)
+            }
+            _ => Err(create_exclusion_error("snapshot", "version or allow_stale")),
         }
     }
 

@@ -136,7 +136,10 @@ impl From<ObjectError> for Failure {
             ObjectError::NamespaceNotFound(_) => {
                 ErrorClass::NotFound { state: "no_namespace", version: 0, is_stale: false }
             }
-            ObjectError::SnapshotNotFound(_) => {
+            ObjectError::PurgedFromSnapshot { version, .. } => {
+                ErrorClass::NotFound { state: "purged", version, is_stale: false }
+            }
+            ObjectError::SnapshotNotFound(_) | ObjectError::SnapshotDeleted(_) => {
                 ErrorClass::NotFound { state: "no_snapshot", version: 0, is_stale: false }
             }
             ObjectError::NoEarlierValue(_) => {

@@ -30,7 +30,6 @@ impl Connection {
         snapshot: Option<String>,
         proof_path: Option<PathBuf>,
     ) -> Result<BoxStream<'static, Result<Vec<ObjectInfo>>>> {
-        let address_snapshot = source.0.snapshot.clone();
         let (Address { owner: owner_name, key: prefix }, snapshot) = source.resolve_snapshot(snapshot)?;
         let build_bound =
             |KeyText(name)| Key::new(prefix.namespace(), name).map(|key| key.as_bytes().to_vec());
@@ -51,7 +50,7 @@ impl Connection {
             }
         };
         let describe_batch = move |infos| {
-            let (connection, address_snapshot) = (self.clone(), address_snapshot.clone());
+            let (connection, address_snapshot) = (self.clone(), snapshot.clone());
             async move { Ok(connection.describe_listing(infos, &address_snapshot).await) }
         };
         Ok(batches.and_then(describe_batch).boxed())
@@ -64,11 +63,10 @@ impl Connection {
         source: ReadArgument,
         snapshot: Option<String>,
     ) -> Result<(Vec<ObjectInfo>, Vec<KeyText>)> {
-        let address_snapshot = source.0.snapshot.clone();
         let (Address { owner, key: prefix }, snapshot) = source.resolve_snapshot(snapshot)?;
         let owner = self.resolve_owner(Some(&owner)).await?;
-        let view = match snapshot {
-            Some(name) => ObjectView::Snapshot(self.open_snapshot(owner, &name).await?),
+        let view = match &snapshot {
+            Some(name) => ObjectView::Snapshot(self.open_snapshot(owner, name).await?),
             None => ObjectView::Current { client: Box::new(self.client.clone()), owner },
         };
         let mut entries = view.list_directory(&prefix, &KeyRange::prefix(prefix.as_bytes()), 1);
@@ -79,7 +77,7 @@ impl Connection {
                 DirectoryEntry::Directory(key) => directories.push(KeyText(key.name().into())),
             }
         }
-        Ok((self.describe_listing(objects, &address_snapshot).await, directories))
+        Ok((self.describe_listing(objects, &snapshot).await, directories))
     }
 
     async fn describe_listing(

@@ -30,7 +30,7 @@ pub struct ObjectInfo {
     size: u64,
     #[pyo3(get)]
     pub version: u64,
-    /// The snapshot that the call's address has named. `address` repeats it, so that it selects the same version.
+    /// The snapshot that the call has read. `address` repeats it, so that it selects the same version.
     address_snapshot: Option<String>,
     #[pyo3(get)]
     counter: (u64, u64, u64),

@@ -229,16 +229,16 @@ impl Session {
         let (address, selection) = selection.with_source(address)?;
         self.create_limited_operation(ValueSize::Unknown, async move |connection| {
             let object = connection.open_object(&address, &selection, proof).await?;
-            Ok(Reader::new(connection, object).await)
+            Ok(Reader::new(connection, object, selection.get_snapshot()).await)
         })
     }
 
     fn stat(&self, address: ReadArgument, snapshot: Option<String>) -> Result<Operation> {
-        let address_snapshot = address.0.snapshot.clone();
         let (address, snapshot) = address.resolve_snapshot(snapshot)?;
         self.create_limited_operation(ValueSize::Known(0), async move |connection| {
-            let info = connection.describe_object(connection.read_info(address, snapshot).await?).await;
-            Ok(info.with_address_snapshot(&address_snapshot))
+            let info =
+                connection.describe_object(connection.read_info(address, snapshot.clone()).await?).await;
+            Ok(info.with_address_snapshot(&snapshot))
         })
     }
 

@@ -112,7 +112,7 @@ impl Connection {
     ) -> Result<(StagedWrite, u64)> {
         self.require_writable(&destination)?;
         let permit = self.limiter.admit_operation(ValueSize::Unknown).await;
-        let object = self.open_object(&source, &selection, None).await?;
+        let object = self.open_confirmed_object(&source, &selection).await?;
         drop(permit);
         let options = PutOptions { metadata: object.info.metadata.clone(), ..PutOptions::default() };
         let permit = self.limiter.admit_transfer(object.info.size).await;

@@ -16,7 +16,7 @@ use tokio_util::io::StreamReader;
 
 use crate::arguments::Value;
 use crate::connection::Connection;
-use crate::error::{Failure, Result};
+use crate::error::{ErrorClass, Failure, Result};
 use crate::operation::Operation;
 use crate::results::{Extended, ObjectInfo, Pieces, ReadInfo};
 use crate::runtime::{ProcessLocal, lock_mutex, spawn_task};
@@ -47,11 +47,10 @@ struct Upload {
 }
 
 impl Reader {
-    pub async fn new(connection: Arc<Connection>, object: Object) -> Self {
-        let (info, is_stale) = (connection.describe_object(object.info.clone()).await, object.is_stale);
+    pub async fn new(connection: Arc<Connection>, object: Object, snapshot: &Option<String>) -> Self {
         Self {
-            info,
-            is_stale,
+            info: connection.describe_object(object.info.clone()).await.with_address_snapshot(snapshot),
+            is_stale: object.is_stale,
             connection: ProcessLocal::new(connection),
             object: ProcessLocal::new(object.into()),
         }
@@ -72,7 +71,10 @@ impl Reader {
 
     fn read_range(&self, start: u64, end: u64) -> Result<Operation> {
         let object = self.object.get()?.clone();
-        Ok(Operation::new(async move { Ok(Pieces(object.stream_range(start..end).try_collect().await?)) }))
+        Ok(Operation::new(async move {
+            let pieces = object.stream_range(start..end).try_collect().await;
+            pieces.map(Pieces).map_err(|error| convert_open_file_error(error.into()))
+        }))
     }
 
     /// Replaces the file at `path` once the whole value is verified.
@@ -91,6 +93,16 @@ impl Reader {
             let _permit = connection.limiter.admit_transfer(size).await;
             write_file.await
         }))
+    }
+}
+
+/// A layer over an open file, such as `zip://`, would take a `FileNotFoundError` for the absence of one of its members.
+fn convert_open_file_error(failure: Failure) -> Failure {
+    match failure.class {
+        ErrorClass::NotFound { .. } => {
+            Failure::new(ErrorClass::Other, format!("cannot read the open file: {}", failure.message))
+        }
+        _ => failure,
     }
 }
 

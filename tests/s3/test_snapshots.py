@@ -46,7 +46,8 @@ def test_purged_value_is_not_absent_and_deleted_snapshot_is_gone(pool, s3, bucke
     pool.run_command("rm", "--purge", f"lab-00:{bucket}/d/a")
     assert get_status(s3.get_object, Bucket=snapshot_bucket, Key="d/a") == 403
     pool.run_command("snapshot", "delete", f"{bucket}.1")
-    assert get_status(s3.get_object, Bucket=snapshot_bucket, Key="d/e/b") == 404
+    assert get_status(s3.get_object, Bucket=snapshot_bucket, Key="d/e/b") == 403
+    assert get_status(s3.head_bucket, Bucket=snapshot_bucket) == 404
 
 
 def test_rclone_copies_a_snapshot(gateway, bucket, snapshot_bucket, tmp_path):

@@ -7,7 +7,7 @@ use jesper_store::{FileDisk, log::format_disk};
 use jesper_types::work::WorkerSettings;
 use jesper_types::{
     ClientConfig, DEFAULT_NODE_WEIGHT, NodeEntry, NodeList, NodeState, PublicKey, Scope, SecretKey,
-    UserEntry, parse_address,
+    UserEntry, parse_address, read_toml,
 };
 
 use crate::{ADMIN_USER_NAME, AdminError, CLIENT_FILE_NAME, LabDirectory, NodeConfig, POOL_FILE_NAME};
@@ -61,7 +61,10 @@ impl LabDirectory {
                 .or(derive_metrics_address(listen_address, METRICS_PORT_OFFSET)),
             disk_limit_bytes: options.disk_limit_bytes,
             relay_bytes_per_second: None,
-            addresses: Default::default(),
+            addresses: self
+                .read_user_config(ADMIN_USER_NAME)
+                .map(|admin| admin.addresses)
+                .unwrap_or_default(),
             jobs: options.jobs.clone(),
             data_keys: self.get_data_keys(),
         };
@@ -101,8 +104,9 @@ impl LabDirectory {
         Ok(key)
     }
 
-    /// Lists a user and writes its client config, with only the data keys that `scope` covers. Returns the path
-    /// to which [`Self::save_list`] moves that config.
+    /// Lists a user and writes its client config, with only the data keys that `scope` covers. It keeps the
+    /// settings of the config that it replaces, and a new one has the admin's network settings. Returns the path to
+    /// which [`Self::save_list`] moves that config.
     pub fn issue_user(
         &mut self,
         name: &str,
@@ -117,18 +121,26 @@ impl LabDirectory {
         list.users.push(UserEntry { name: name.into(), key: secret_key.public_key(), scope });
         list.validate()?;
         let path = self.get_user_directory(name).join(CLIENT_FILE_NAME);
-        let state_directory = Some("state".into());
-        let config = ClientConfig {
+        let mut config = ClientConfig {
             pool: POOL_FILE_NAME.into(),
             lab: self.id(),
             secret_key,
-            state_directory,
+            state_directory: Some("state".into()),
             timeout: None,
             proxy: None,
             no_proxy: Vec::new(),
             addresses: Default::default(),
             data_keys,
         };
+        if let Some(previous) = self.read_user_config(name) {
+            // The state directory holds the user's watermarks.
+            let ClientConfig { pool, lab, secret_key, data_keys, .. } = config;
+            config = ClientConfig { pool, lab, secret_key, data_keys, ..previous };
+        } else if let Some(ClientConfig { proxy, no_proxy, addresses, .. }) =
+            self.read_user_config(ADMIN_USER_NAME)
+        {
+            config = ClientConfig { proxy, no_proxy, addresses, ..config };
+        }
         self.pending_files.stage_config(&config, &path)?;
         self.list = list;
         Ok(path)
@@ -153,6 +165,11 @@ impl LabDirectory {
             kind: "user",
             name: name.into(),
         })
+    }
+
+    /// Returns the config of the user `name` with its paths as written. A rotation also replaces a lost or damaged one.
+    fn read_user_config(&self, name: &str) -> Option<ClientConfig> {
+        read_toml(&self.get_user_directory(name).join(CLIENT_FILE_NAME)).ok()
     }
 
     /// Returns whether the key ring in `lab.toml` revokes a user `name`, and no present user has that name.

@@ -96,7 +96,15 @@ impl Gateway {
     pub async fn check_bucket(&self, name: &str) -> S3Result<()> {
         let bucket = self.resolve_bucket(name).await?;
         if let Some(snapshot_name) = &bucket.snapshot {
-            return self.open_snapshot(&bucket, snapshot_name).await.map(drop);
+            // A deleted snapshot refuses the reads of its keys, but the bucket itself is absent.
+            return self.open_snapshot(&bucket, snapshot_name).await.map(drop).map_err(|error| {
+                match error.code() {
+                    s3s::S3ErrorCode::InvalidObjectState => {
+                        s3_error!(NoSuchBucket, "snapshot {snapshot_name:?} is deleted")
+                    }
+                    _ => error,
+                }
+            });
         }
         let Bucket { owner, namespace, .. } = bucket;
         let visibility = self.client.read_visibility(owner, &namespace).await.map_s3_error()?;

@@ -38,6 +38,9 @@ fn convert_error(error: ObjectError) -> S3Error {
         // An error of the request body passes through the client as an I/O error.
         ObjectError::Io(error) => return error.downcast().unwrap_or_else(S3Error::internal_error),
         ObjectError::Missing { .. } => S3ErrorCode::NoSuchKey,
+        ObjectError::PurgedFromSnapshot { .. } | ObjectError::SnapshotDeleted(_) => {
+            S3ErrorCode::InvalidObjectState
+        }
         ObjectError::NamespaceNotFound(_) | ObjectError::SnapshotNotFound(_) => S3ErrorCode::NoSuchBucket,
         ObjectError::UploadNotOpen(_) => S3ErrorCode::NoSuchUpload,
         ObjectError::NamespaceNotEmpty(_) => S3ErrorCode::BucketNotEmpty,

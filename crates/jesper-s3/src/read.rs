@@ -7,7 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use hyper::header::{CACHE_CONTROL, ETAG, EXPIRES};
 use hyper::{HeaderMap, Uri};
-use jesper_client::{MissingState, Object, ObjectError, ObjectInfo};
+use jesper_client::{Object, ObjectInfo};
 use jesper_types::Key;
 use s3s::dto::{
     self, CopySource, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob,
@@ -38,6 +38,7 @@ impl Gateway {
         let (response, bytes) = self
             .build_head_response(&request.headers, &request.uri, request.input.range, &object.info)
             .await?;
+        jesper_types::test_hooks::reach_pause_point("before-s3-value-read");
         let mut pieces = stream_bytes(&object, bytes);
         // A refusal of the first chunk can still become a 503. A later one aborts the connection.
         let first_piece = pieces.try_next().await?;
@@ -123,15 +124,7 @@ impl Gateway {
 
     async fn open_object(&self, bucket_name: &str, name: &[u8]) -> S3Result<Object> {
         let (bucket, view) = self.open_view(bucket_name).await?;
-        match view.get(&bucket.build_key(name)?).await {
-            // zarr and other clients read 404 as an empty value.
-            Err(error @ ObjectError::Missing { state: MissingState::Purged | MissingState::Trimmed, .. })
-                if bucket.snapshot.is_some() =>
-            {
-                Err(s3_error!(InvalidObjectState, "{}", error.to_string().escape_debug()))
-            }
-            result => result.map_s3_error(),
-        }
+        view.get(&bucket.build_key(name)?).await.map_s3_error()
     }
 }
 

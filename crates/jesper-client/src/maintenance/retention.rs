@@ -393,7 +393,10 @@ async fn remove_pinned_versions(
 fn is_data_lost(error: &ObjectError) -> bool {
     matches!(
         error,
-        ObjectError::Malformed { .. } | ObjectError::Missing { .. } | ObjectError::VersionRemoved { .. }
+        ObjectError::Malformed { .. }
+            | ObjectError::Missing { .. }
+            | ObjectError::VersionRemoved { .. }
+            | ObjectError::SnapshotDeleted(_)
     )
 }
 

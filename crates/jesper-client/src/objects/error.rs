@@ -28,6 +28,9 @@ pub enum ObjectError {
         format_key(key)
     )]
     VersionRemoved { key: Key, version: u64 },
+    /// A snapshot lists `version`, but the owner has removed its value. The key is not absent from the snapshot.
+    #[error("{} is purged: the owner removed version {version}, which the snapshot lists", format_key(key))]
+    PurgedFromSnapshot { key: Key, version: u64 },
     #[error("{} has no such earlier value; `jesper history` lists its versions", format_key(.0))]
     NoEarlierValue(Key),
     #[error(
@@ -47,6 +50,9 @@ pub enum ObjectError {
     NamespaceNotEmpty(String),
     #[error("snapshot {0:?} does not exist; `jesper snapshot list` lists the names")]
     SnapshotNotFound(String),
+    /// The snapshot has existed, so its keys are not absent.
+    #[error("snapshot {0:?} does not exist any more: the owner deleted it")]
+    SnapshotDeleted(String),
     #[error("the snapshot name {0:?} is already used, and a name is never reused")]
     SnapshotExists(String),
     #[error(
@@ -122,10 +128,10 @@ impl ObjectError {
     }
 
     /// Returns this error for a read from a snapshot, which has none of the key's later versions.
-    pub fn into_snapshot_error(self) -> Self {
+    pub(crate) fn into_snapshot_error(self) -> Self {
         match self {
-            Self::VersionRemoved { key, version } => {
-                Self::from_missing_state(key, MissingState::Purged, version)
+            Self::VersionRemoved { key, version } | Self::Missing { key, version, .. } => {
+                Self::PurgedFromSnapshot { key, version }
             }
             error => error,
         }
@@ -141,7 +147,9 @@ impl ObjectError {
             Self::Missing { .. }
             | Self::NoEarlierValue(_)
             | Self::NamespaceNotFound(_)
-            | Self::SnapshotNotFound(_) => 3,
+            | Self::PurgedFromSnapshot { .. }
+            | Self::SnapshotNotFound(_)
+            | Self::SnapshotDeleted(_) => 3,
             Self::UploadNotOpen(_)
             | Self::LostChunk { .. }
             | Self::VersionRemoved { .. }

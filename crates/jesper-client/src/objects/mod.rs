@@ -87,6 +87,8 @@ pub struct Client {
     manifest_cache: Arc<manifest_index::ManifestCache>,
     inline_limit: usize,
     resume_directory: Option<Arc<Path>>,
+    /// See [`Self::with_confirmed_versions`].
+    confirms_versions: bool,
 }
 
 impl Client {
@@ -115,6 +117,7 @@ impl Client {
             manifest_cache: Arc::default(),
             inline_limit: DEFAULT_INLINE_LIMIT,
             resume_directory: None,
+            confirms_versions: false,
         }
     }
 

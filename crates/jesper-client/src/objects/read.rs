@@ -275,7 +275,7 @@ impl Client {
     /// As [`Self::open_object`], but also for an object that this client cannot decrypt.
     pub(crate) async fn open_stored(&self, info: ObjectInfo) -> ObjectResult<Object> {
         let (stored, is_stale) = self.read_stored(&info).await?;
-        Ok(Object { stored, info, is_stale, client: self.clone() })
+        Ok(Object { stored, info, is_stale, is_in_snapshot: false, client: self.clone() })
     }
 
     /// Returns the record's value, and whether it is stale.
@@ -308,6 +308,11 @@ impl Client {
         })
     }
 
+    /// Returns a client whose reads of old versions wait for a quorum, for results that have no `is_stale` label.
+    pub fn with_confirmed_versions(self) -> Self {
+        Self { confirms_versions: true, ..self }
+    }
+
     /// One replica can prove an old version, but can lag behind its purge. So a quorum's answer is
     /// preferred, and one replica's is accepted, with `is_stale` set, only if that takes too long.
     pub(crate) async fn read_version(
@@ -325,6 +330,9 @@ impl Client {
                 ReadOptions { consistency, headers_only, ..ReadOptions::default() },
             )
         };
+        if self.confirms_versions {
+            return Box::pin(read(Consistency::Saved)).await;
+        }
         let read_later = async {
             let delay = VERSION_QUORUM_TIMEOUT.min(self.records.timeout() / 2);
             self.records.sleep_excluding_downloads(delay.as_micros() as u64).await;
@@ -341,7 +349,7 @@ impl Client {
         if info.cipher.is_none() {
             return Err(ObjectError::NoDataKey(info.header.key));
         }
-        Ok(Object { info, is_stale: false, client: self.clone(), stored })
+        Ok(Object { info, is_stale: false, is_in_snapshot: false, client: self.clone(), stored })
     }
 }
 

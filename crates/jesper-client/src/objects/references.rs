@@ -58,8 +58,13 @@ impl Client {
             match self.records.get_value_of(self.lab(), header).await? {
                 Some(manifest) => {
                     let info = self.describe_header(self.lab(), header.clone());
-                    let object =
-                        Object { info, is_stale: false, client: self.clone(), stored: manifest.into_inner() };
+                    let object = Object {
+                        info,
+                        is_stale: false,
+                        is_in_snapshot: false,
+                        client: self.clone(),
+                        stored: manifest.into_inner(),
+                    };
                     names.extend(object.list_all_references().await?.iter().map(|reference| reference.name));
                 }
                 // The version has since been removed, and an append can have inherited its chunks first.

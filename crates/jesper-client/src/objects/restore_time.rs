@@ -3,6 +3,8 @@
 //! A version's dates come from clients' clocks. Writers bound only how far those are ahead, so a date never shows
 //! that a version is older than the time. The age that the shard's members attest does, but it can be too low.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use jesper_types::{Key, MAX_CLOCK_SKEW_US, RecordHeader};
@@ -11,12 +13,17 @@ use tokio::sync::OnceCell;
 use super::{ObjectError, ObjectResult, RestoreTarget};
 use crate::{AgeVerifier, Environment, RecordClient, Result};
 
+/// Dates within this interval share one request to each shard.
+const DATE_CHECK_INTERVAL_US: i128 = 60_000_000;
+
 pub(super) struct RestoreTime {
     client: RecordClient,
     /// Microseconds since the epoch.
     time: i128,
     clock: Clock,
     bounds: OnceCell<Bounds>,
+    /// By the instant before which each attests commits: see [`Self::is_date_disproved`].
+    date_verifiers: parking_lot::Mutex<BTreeMap<i128, Arc<AgeVerifier<'static>>>>,
 }
 
 /// The clock on which a time was read.
@@ -35,6 +42,8 @@ struct Bounds {
     latest: AgeVerifier<'static>,
     /// The latest instant on the pool's clocks.
     latest_date: i128,
+    /// A time on the pool's clocks minus this is the earliest instant that it can mean.
+    pool_offset: i128,
 }
 
 impl RestoreTime {
@@ -47,7 +56,13 @@ impl RestoreTime {
             RestoreTarget::Previous | RestoreTarget::Undeleted | RestoreTarget::Version(_) => return None,
         };
         let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i128;
-        Some(Self { client: client.clone(), time, clock, bounds: OnceCell::new() })
+        Some(Self {
+            client: client.clone(),
+            time,
+            clock,
+            bounds: OnceCell::new(),
+            date_verifiers: Default::default(),
+        })
     }
 
     /// Returns whether `header`, which must not be an amendment, was saved before this time.
@@ -55,7 +70,7 @@ impl RestoreTime {
         if self.clock == Clock::History {
             return Ok(i128::from(header.modified_at) < self.time);
         }
-        let Bounds { earliest, latest, latest_date } =
+        let Bounds { earliest, latest, latest_date, pool_offset } =
             self.bounds.get_or_try_init(|| self.measure_bounds(&header.key)).await?;
         let is_older = earliest.determine_min_age(header).await?;
         if is_older == Some(true) {
@@ -63,12 +78,25 @@ impl RestoreTime {
         }
         let lead = i128::from(header.request_id.created_at) - latest_date;
         // A clock can be fast by the skew, and members can learn of a commit late. So within it both must agree.
-        if lead >= MAX_CLOCK_SKEW_US.into()
-            || lead >= 0 && is_older == Some(false) && latest.determine_min_age(header).await? == Some(false)
+        if lead >= 0 && is_older == Some(false) && latest.determine_min_age(header).await? == Some(false)
+            || lead >= MAX_CLOCK_SKEW_US.into() && !self.is_date_disproved(header, *pool_offset).await?
         {
             return Ok(false);
         }
         Err(ObjectError::AmbiguousDate { key: header.key.clone(), version: header.version })
+    }
+
+    /// Returns whether the date of `header` is more than the skew ahead of the present, or of the time since which
+    /// members have held its commit. Several labs' clocks were then wrong, so that date bounds nothing.
+    async fn is_date_disproved(&self, header: &RecordHeader, pool_offset: i128) -> Result<bool> {
+        let instant = i128::from(header.request_id.created_at) - i128::from(MAX_CLOCK_SKEW_US) - pool_offset;
+        let instant = instant - instant.rem_euclid(DATE_CHECK_INTERVAL_US);
+        let create_verifier = || {
+            let [verifier, _] = AgeVerifier::from_instants(&self.client, instant, instant);
+            Arc::new(verifier)
+        };
+        let verifier = self.date_verifiers.lock().entry(instant).or_insert_with(create_verifier).clone();
+        Box::pin(verifier.has_min_age(header)).await
     }
 
     async fn measure_bounds(&self, key: &Key) -> Result<Bounds> {
@@ -84,6 +112,6 @@ impl RestoreTime {
         }
         let latest_date = pool_time + latest - sent_at;
         let [earliest, latest] = AgeVerifier::from_instants(&self.client, earliest, latest);
-        Ok(Bounds { earliest, latest, latest_date })
+        Ok(Bounds { earliest, latest, latest_date, pool_offset: pool_time - sent_at })
     }
 }

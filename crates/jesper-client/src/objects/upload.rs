@@ -345,6 +345,11 @@ impl Upload {
 }
 
 impl PendingUpload {
+    /// For an append: returns the keys of the upload that it extends, and the id of its own part among them.
+    pub(super) fn find_appended_part(&self) -> Option<(ChunkKeys, u64)> {
+        Some((self.marker.build_chunk_keys(), self.marker.get_only_part_id()?))
+    }
+
     pub fn id(&self) -> UploadId {
         self.marker.id
     }

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RecordHeader, UPLOADS_NAMESPACE};
 
 use super::manifest::ChunkKeys;
-use super::{Client, Envelope, ObjectResult, UploadId};
+use super::{Client, Envelope, ObjectResult, PendingUpload, UploadId};
 use crate::Consistency;
 
 const MAX_HISTORY_READS_IN_FLIGHT: usize = 64;
@@ -39,12 +39,20 @@ struct ChunkTotals {
     header_bytes: u64,
 }
 
+struct UnfinishedAppend {
+    key: Key,
+    chunk_keys: ChunkKeys,
+    part_id: u64,
+}
+
 struct UsageTable<'a> {
     /// With `None`, each namespace has a row.
     directory: Option<&'a Key>,
     rows: BTreeMap<String, Usage>,
     /// The uploads that no version has claimed yet, by namespace and upload hash.
     unclaimed_uploads: HashMap<String, HashMap<u128, ChunkTotals>>,
+    /// By the hash of the upload that they extend, whose version must not claim their chunks.
+    unfinished_appends: HashMap<String, Vec<UnfinishedAppend>>,
 }
 
 impl Client {
@@ -55,7 +63,15 @@ impl Client {
         directory: Option<&Key>,
         on_progress: impl Fn(u64),
     ) -> ObjectResult<BTreeMap<String, Usage>> {
-        let mut table = UsageTable { directory, rows: BTreeMap::new(), unclaimed_uploads: HashMap::new() };
+        let mut table = UsageTable {
+            directory,
+            rows: BTreeMap::new(),
+            unclaimed_uploads: HashMap::new(),
+            unfinished_appends: HashMap::new(),
+        };
+        for upload in self.list_unfinished_uploads(directory).await? {
+            table.add_append(&upload);
+        }
         let [chunks, markers] = [CHUNKS_NAMESPACE, UPLOADS_NAMESPACE].map(Key::get_namespace_range);
         self.visit_headers(chunks.clone(), &on_progress, |header| table.add_chunk(&header)).await?;
         self.visit_headers(markers.clone(), &on_progress, |header| table.add_marker(&header)).await?;
@@ -66,7 +82,9 @@ impl Client {
         for range in &ranges {
             self.visit_headers(range.clone(), &on_progress, |header| table.add_key(&header)).await?;
         }
-        self.claim_open_uploads(&mut table).await?;
+        for upload in self.list_unfinished_uploads(directory).await? {
+            table.claim_upload(upload.key(), upload.id(), |usage| &mut usage.upload_bytes);
+        }
         if directory.is_some() && table.has_unclaimed_values() {
             Box::pin(self.claim_old_versions(&mut table, ranges[0].clone())).await?;
         }
@@ -95,16 +113,13 @@ impl Client {
         Ok(())
     }
 
-    async fn claim_open_uploads(&self, table: &mut UsageTable<'_>) -> ObjectResult<()> {
-        let uploads = self.list_uploads(table.directory.map(Key::namespace)).await?;
+    async fn list_unfinished_uploads(&self, directory: Option<&Key>) -> ObjectResult<Vec<PendingUpload>> {
+        let uploads = self.list_uploads(directory.map(Key::namespace)).await?;
         let mut unfinished = Vec::from_iter(uploads.iter().filter(|upload| upload.is_aborted()).cloned());
         for namespace in BTreeSet::from_iter(uploads.iter().map(|upload| upload.key().namespace())) {
             unfinished.extend(self.list_open_uploads(namespace).await?);
         }
-        for upload in unfinished {
-            table.claim_upload(upload.key(), upload.id(), |usage| &mut usage.upload_bytes);
-        }
-        Ok(())
+        Ok(unfinished)
     }
 
     /// Only a key's history names the uploads of its old versions.
@@ -129,7 +144,25 @@ impl Client {
 }
 
 impl UsageTable<'_> {
+    fn add_append(&mut self, upload: &PendingUpload) {
+        if let Some((chunk_keys, part_id)) = upload.find_appended_part() {
+            let appends = self.unfinished_appends.entry(chunk_keys.upload_hash().into()).or_default();
+            appends.push(UnfinishedAppend { key: upload.key().clone(), chunk_keys, part_id });
+        }
+    }
+
+    fn find_unfinished_append(&self, chunk_key: &Key) -> Option<&UnfinishedAppend> {
+        self.unfinished_appends.get(ChunkKeys::parse_upload(chunk_key)?.1)?.iter().find(|append| {
+            append.chunk_keys.parse_chunk_key(chunk_key).is_some_and(|name| name.part_id == append.part_id)
+        })
+    }
+
     fn add_chunk(&mut self, header: &RecordHeader) {
+        if let Some(key) = self.find_unfinished_append(&header.key).map(|append| append.key.clone()) {
+            let upload_bytes = header.retained_bytes;
+            let header_bytes = header.compute_charge() - upload_bytes;
+            return self.add_usage(&key, Usage { upload_bytes, header_bytes, ..Usage::default() });
+        }
         let Some((namespace, Ok(upload_hash))) = ChunkKeys::parse_upload(&header.key)
             .map(|(namespace, hash)| (namespace, u128::from_str_radix(hash, 16)))
         else {

@@ -24,6 +24,8 @@ pub struct Object {
     pub info: ObjectInfo,
     /// No quorum confirmed that this version is current, or that a selected old version is not removed.
     pub is_stale: bool,
+    /// The version is that of a snapshot, so its removal is [`ObjectError::PurgedFromSnapshot`].
+    pub(crate) is_in_snapshot: bool,
     pub(super) client: Client,
     /// The record's value: the inline bytes as stored, or the manifest.
     pub(crate) stored: Bytes,
@@ -204,7 +206,8 @@ impl Object {
             return Err(info.create_malformed_error("a chunk of its current version is purged"));
         }
         let is_key_live = latest.is_some_and(|latest| latest.is_live);
-        Err(ObjectError::from_removed_version(info.key().clone(), info.header.version, is_key_live))
+        let error = ObjectError::from_removed_version(info.key().clone(), info.header.version, is_key_live);
+        Err(if self.is_in_snapshot { error.into_snapshot_error() } else { error })
     }
 }
 

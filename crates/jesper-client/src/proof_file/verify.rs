@@ -152,6 +152,10 @@ impl ProofVerifier {
     /// Verifies the page of a [`ProofClaim::Version`]. It decides only the latest version and `min_version`.
     pub fn verify_version(&self, page: PageProof) -> Result<Verified<ProvedPage>, Violation> {
         require_point_query(&page)?;
+        // Nobody signs `min_version`. A page of version 0 would select no link of a key that has some.
+        if page.min_version == Some(0) {
+            return Err(Violation::Malformed("min_version is 0, but versions start at 1".into()));
+        }
         self.verify_page_in_range(page, HistoryRange::from_version).map(|(page, _)| Verified::new(page))
     }
 

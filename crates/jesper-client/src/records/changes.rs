@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::select_all;
 use jesper_types::{
-    Counter, Hash, KeyRange, LabId, Member, Query, Shard,
+    Counter, Hash, KeyRange, LabId, Member, Query, REPLICA_COUNT, Shard,
     wire::{CHANGE_WAIT_US, Content, MAX_PAGE_ENTRIES, Record, Refusal, Request, Response},
 };
 
@@ -12,6 +12,9 @@ use crate::{NodeOutcome, Result, Verified, Violation, range_marks::RangeMarks};
 
 /// This many replicas include an honest one.
 const MIN_AGREEING_REPLICA_COUNT: usize = 2;
+/// Three replicas hold a certified head, and two of those are honest. The other two can hold an abandoned tail, so
+/// three paths can mismatch although the log holds the head.
+const MIN_MISMATCH_COUNT: usize = REPLICA_COUNT - 1;
 /// Bounds a change feed's read rate per shard, whatever replicas answer.
 const MIN_WAIT_US: u64 = 50_000;
 /// A change feed reads this often while two replicas do not hold its requests.
@@ -81,7 +84,7 @@ impl<E: Environment> RecordClient<E> {
             Box::pin(async move { (replica.node, self.call_until(replica.node, request, deadline).await) })
         }));
         let (mut answers, mut mismatch_count) = (Vec::new(), 0);
-        while mismatch_count < MIN_AGREEING_REPLICA_COUNT {
+        while mismatch_count < MIN_MISMATCH_COUNT {
             if calls.is_empty() {
                 return Err(crate::Error::Unavailable(self.name_answers(answers)));
             }

@@ -43,7 +43,7 @@ impl<E: Clone + From<ObjectError>> SnapshotCache<E> {
         if let Some(snapshot) = &entry.snapshot {
             result = snapshot.confirm_existence().await.map(|()| snapshot.clone());
         }
-        if matches!(result, Err(ObjectError::SnapshotNotFound(_))) {
+        if matches!(result, Err(ObjectError::SnapshotNotFound(_) | ObjectError::SnapshotDeleted(_))) {
             entry.snapshot = None;
             result = client.open_snapshot(owner, name).await;
         }

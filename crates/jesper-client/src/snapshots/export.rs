@@ -53,17 +53,18 @@ impl Snapshot {
         includes_keys: bool,
     ) -> ObjectResult<ExportSummary> {
         let OpenSnapshot { info, object, index, .. } = &*self.0;
+        self.require_confirmed_existence().await?;
         let mut output = tokio::io::BufWriter::with_capacity(crate::CHUNK_BYTES, output);
         output.write_all(&EXPORT_FORMAT.encode_header()).await?;
         write_frame(&mut output, &self.prove_latest(&object.info.header).await?).await?;
-        write_frame(&mut output, &object.read_range(info.index_offset..object.info.size).await?).await?;
+        write_frame(&mut output, &self.read_bytes(info.index_offset..object.info.size).await?).await?;
         let mut summary = ExportSummary {
             record_count: info.record_count,
             byte_count: info.byte_count,
             ..index.summarize_cuts()?
         };
         for block_index in 0..index.block_count() {
-            let block = object.read_range(index.get_block_bytes(block_index)).await?;
+            let block = self.read_bytes(index.get_block_bytes(block_index)).await?;
             write_frame(&mut output, &block).await?;
             // Tasks keep running, and so do not time out, while a large object is being copied.
             let spawn_read =
@@ -94,7 +95,7 @@ impl Snapshot {
         header: RecordHeader,
         includes_keys: bool,
     ) -> ObjectResult<(Entry, Option<Object>)> {
-        let client = &self.0.client;
+        let client = &self.0.confirming_client;
         let info = client.describe_header(self.info().owner, header.clone());
         let result =
             if includes_keys { client.open_object(info).await } else { client.open_stored(info).await };

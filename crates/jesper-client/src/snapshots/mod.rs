@@ -13,14 +13,14 @@ mod verify;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
 pub use address::ReadAddress;
 pub use cache::SnapshotCache;
 pub use export::{EXPORT_FORMAT, ExportSummary};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use jesper_types::wire::Condition;
 use jesper_types::{Hash, Key, KeyRange, LabId, RecordHeader, SNAPSHOTS_NAMESPACE};
 use tokio::sync::OnceCell;
@@ -55,16 +55,19 @@ pub struct SnapshotInfo {
     index_offset: u64,
 }
 
-/// An open snapshot. Each read verifies the proofs that it uses.
+/// An open snapshot. Each read verifies the proofs that it uses. One replica can miss a purge or the snapshot's
+/// deletion, so only [`Self::get`], whose result has a label, works without a quorum.
 #[derive(Clone)]
 pub struct Snapshot(Arc<OpenSnapshot>);
 
 struct OpenSnapshot {
     client: Client,
+    /// For the reads whose results have no `is_stale` label.
+    confirming_client: Client,
     info: SnapshotInfo,
     object: Object,
-    /// No quorum confirmed that the snapshot is not deleted.
-    is_stale: AtomicBool,
+    /// The reads of the snapshot's record by one replica since a quorum last confirmed that it is not deleted.
+    stale_read_count: AtomicU64,
     index: SnapshotIndex,
     /// By block index, least recently used first.
     blocks: parking_lot::Mutex<VecDeque<(usize, CachedBlock)>>,
@@ -79,12 +82,14 @@ impl Client {
         let info = SnapshotInfo::from_object(&object.info)?;
         let encoded_index = object
             .read_range(info.index_offset..info.index_offset.saturating_add(format::MAX_FRAME_BYTES))
-            .await?;
+            .await
+            .map_err(|error| convert_missing(error, name))?;
         let index = SnapshotIndex::verify(&encoded_index, &info, (*self.records().get_membership()).clone())?;
         Ok(Snapshot(Arc::new(OpenSnapshot {
             client: self.clone(),
+            confirming_client: self.clone().with_confirmed_versions(),
             info,
-            is_stale: object.is_stale.into(),
+            stale_read_count: u64::from(object.is_stale).into(),
             object,
             index,
             blocks: Default::default(),
@@ -116,31 +121,61 @@ impl Snapshot {
 
     /// Reads the size and metadata of the version of `key` in this snapshot.
     pub async fn get_info(&self, key: &Key) -> ObjectResult<ObjectInfo> {
-        let info = self.list(KeyRange::point(key.as_bytes())).try_next().await?;
-        info.ok_or_else(|| ObjectError::from_missing_state(key.clone(), MissingState::Absent, 0))
+        self.require_confirmed_existence().await?;
+        self.find_info(key).await
     }
 
-    /// Reads the version of `key` in this snapshot.
+    /// Reads the version of `key` in this snapshot. Without a quorum, the result has `is_stale` set.
     pub async fn get(&self, key: &Key) -> ObjectResult<Object> {
-        let info = self.get_info(key).await?;
-        let mut object = self.0.client.open_object(info).await.map_err(ObjectError::into_snapshot_error)?;
-        object.is_stale |= self.0.is_stale.load(Ordering::Relaxed);
+        let mut object = open_listed_object(&self.0.client, self.find_info(key).await?).await?;
+        object.is_stale |= self.is_stale();
         Ok(object)
     }
 
-    /// Fails with [`ObjectError::SnapshotNotFound`] if the snapshot has been deleted or lost since it was opened.
+    /// Reads the version that `info`, from a listing of this snapshot, describes. The result is never stale.
+    pub async fn open_object(&self, info: ObjectInfo) -> ObjectResult<Object> {
+        self.require_confirmed_existence().await?;
+        open_listed_object(&self.0.confirming_client, info).await
+    }
+
+    /// Fails with [`ObjectError::SnapshotDeleted`] if the snapshot has been deleted since it was opened, and with
+    /// [`ObjectError::SnapshotNotFound`] if it has been lost.
     pub async fn confirm_existence(&self) -> ObjectResult<()> {
-        let OpenSnapshot { client, info, object, is_stale, .. } = &*self.0;
-        let version = object.info.header.version;
+        self.read_existence(&self.0.client).await
+    }
+
+    fn is_stale(&self) -> bool {
+        self.0.stale_read_count.load(Ordering::Relaxed) > 0
+    }
+
+    async fn require_confirmed_existence(&self) -> ObjectResult<()> {
+        if self.is_stale() { Box::pin(self.read_existence(&self.0.confirming_client)).await } else { Ok(()) }
+    }
+
+    async fn read_existence(&self, client: &Client) -> ObjectResult<()> {
+        let OpenSnapshot { info, object, stale_read_count, .. } = &*self.0;
+        let (version, earlier_count) = (object.info.header.version, stale_read_count.load(Ordering::Relaxed));
         let page = Box::pin(client.read_version(info.owner, object.info.key(), version, true)).await?;
+        if page.get_latest().is_some_and(|latest| latest.header.is_removed(version)) {
+            return Err(ObjectError::SnapshotDeleted(info.name.clone()));
+        }
         // After a possible loss, another snapshot can have this name and version.
-        if page.get_latest().is_none_or(|latest| latest.header.is_removed(version))
-            || page.find_version(version).is_none_or(|record| record.header != object.info.header)
-        {
+        if page.find_version(version).is_none_or(|record| record.header != object.info.header) {
             return Err(ObjectError::SnapshotNotFound(info.name.clone()));
         }
-        is_stale.store(page.is_stale, Ordering::Relaxed);
+        if page.is_stale {
+            stale_read_count.fetch_add(1, Ordering::Relaxed);
+        } else {
+            // This answer can be older than a concurrent stale one.
+            let _ = stale_read_count.compare_exchange(earlier_count, 0, Ordering::Relaxed, Ordering::Relaxed);
+        }
         Ok(())
+    }
+
+    async fn find_info(&self, key: &Key) -> ObjectResult<ObjectInfo> {
+        let info = self.list_unconfirmed(KeyRange::point(key.as_bytes())).try_next().await?;
+        let (state, is_stale) = (MissingState::Absent, self.is_stale());
+        info.ok_or_else(|| ObjectError::Missing { key: key.clone(), state, version: 0, is_stale })
     }
 
     /// Returns the namespaces that have a key in this snapshot, including those that were deleted later.
@@ -171,6 +206,13 @@ impl Snapshot {
 
     /// Lists the objects of `range` in this snapshot, in key order. The snapshot must cover the namespace of `range`.
     pub fn list(&self, range: KeyRange) -> BoxStream<'static, ObjectResult<ObjectInfo>> {
+        let snapshot = self.clone();
+        async move { snapshot.require_confirmed_existence().await.map(|()| snapshot.list_unconfirmed(range)) }
+            .try_flatten_stream()
+            .boxed()
+    }
+
+    fn list_unconfirmed(&self, range: KeyRange) -> BoxStream<'static, ObjectResult<ObjectInfo>> {
         if !format::list_scope_ranges(self.info().namespace.as_deref())
             .iter()
             .any(|scope| scope.covers(&range))
@@ -224,13 +266,18 @@ impl Snapshot {
     }
 
     async fn read_block(&self, block_index: usize) -> ObjectResult<Arc<[RecordHeader]>> {
-        let OpenSnapshot { client, info, object, index, .. } = &*self.0;
-        let encoded = object.read_range(index.get_block_bytes(block_index)).await?;
+        let OpenSnapshot { client, info, index, .. } = &*self.0;
+        let encoded = self.read_bytes(index.get_block_bytes(block_index)).await?;
         let headers: Arc<[_]> = index.verify_block(block_index, &encoded)?.into();
         if client.records().lacks_key_ring(info.owner, &*headers) {
             client.records().refresh_membership().await?;
         }
         Ok(headers)
+    }
+
+    /// Reads `range` of the snapshot's own value.
+    async fn read_bytes(&self, range: std::ops::Range<u64>) -> ObjectResult<bytes::Bytes> {
+        self.0.object.read_range(range).await.map_err(|error| convert_missing(error, &self.info().name))
     }
 }
 
@@ -277,9 +324,18 @@ impl SnapshotInfo {
     }
 }
 
+async fn open_listed_object(client: &Client, info: ObjectInfo) -> ObjectResult<Object> {
+    let mut object = client.open_object(info).await.map_err(ObjectError::into_snapshot_error)?;
+    object.is_in_snapshot = true;
+    Ok(object)
+}
+
 fn convert_missing(error: ObjectError, name: &str) -> ObjectError {
     match error {
-        ObjectError::Missing { .. } => ObjectError::SnapshotNotFound(name.into()),
+        ObjectError::Missing { state: MissingState::Absent, .. } => {
+            ObjectError::SnapshotNotFound(name.into())
+        }
+        ObjectError::Missing { .. } => ObjectError::SnapshotDeleted(name.into()),
         error => error,
     }
 }

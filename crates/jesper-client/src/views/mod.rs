@@ -17,7 +17,7 @@ pub enum DirectoryEntry {
     Directory(Key),
 }
 
-/// The state of a lab that a [`ReadAddress`] selects.
+/// The state of a lab that a [`ReadAddress`] selects. No read of it is stale.
 #[derive(Clone)]
 pub enum ObjectView {
     Current { client: Box<Client>, owner: LabId },
@@ -38,7 +38,17 @@ impl ObjectView {
     pub async fn get(&self, key: &Key) -> ObjectResult<Object> {
         match self {
             Self::Current { client, owner } => client.get(*owner, key).await,
-            Self::Snapshot(snapshot) => Box::pin(snapshot.get(key)).await,
+            Self::Snapshot(snapshot) => {
+                Box::pin(async { snapshot.open_object(snapshot.get_info(key).await?).await }).await
+            }
+        }
+    }
+
+    /// Reads the version that `info`, from this view, describes.
+    pub async fn open_object(&self, info: ObjectInfo) -> ObjectResult<Object> {
+        match self {
+            Self::Current { client, .. } => client.open_object(info).await,
+            Self::Snapshot(snapshot) => Box::pin(snapshot.open_object(info)).await,
         }
     }
 

@@ -53,6 +53,7 @@ pub enum Mode {
 
 struct Copier {
     client: Client,
+    source_view: ObjectView,
     arguments: Arguments,
     mode: Mode,
     byte_permits: Semaphore,
@@ -79,7 +80,8 @@ pub fn run(arguments: Arguments, mode: Mode, context: &Context) -> Result<()> {
         }
         let client = context.connect_as_owner(&arguments.destination).await?;
         let visibility = client.get_visibility(arguments.destination.key.namespace()).await?;
-        let plan = plan_copies(&client, &arguments, mode).await?;
+        let source_view = client.open_view(&arguments.source).await?;
+        let plan = plan_copies(&client, &source_view, &arguments, mode).await?;
         let progress = create_byte_progress(None);
         let mut may_warn = visibility == Visibility::Shared;
         let plan = plan.inspect_ok(|(info, key)| {
@@ -91,6 +93,7 @@ pub fn run(arguments: Arguments, mode: Mode, context: &Context) -> Result<()> {
         });
         let copier = Arc::new(Copier {
             client,
+            source_view,
             arguments,
             mode,
             byte_permits: Semaphore::new(MAX_BYTES_IN_FLIGHT),
@@ -104,10 +107,9 @@ pub fn run(arguments: Arguments, mode: Mode, context: &Context) -> Result<()> {
     })
 }
 
-async fn plan_copies(client: &Client, arguments: &Arguments, mode: Mode) -> Result<Plan> {
+async fn plan_copies(client: &Client, view: &ObjectView, arguments: &Arguments, mode: Mode) -> Result<Plan> {
     let (source, destination) = (&arguments.source.address.key, &arguments.destination.key);
-    let view = client.open_view(&arguments.source).await?;
-    let is_same_state = matches!(view, ObjectView::Current { owner, .. } if owner == client.lab());
+    let is_same_state = matches!(view, ObjectView::Current { owner, .. } if *owner == client.lab());
     let (source_directory, destination_directory) =
         (build_directory_prefix(source)?, build_directory_prefix(destination)?);
     let (single, is_removed_key) = match *source == source_directory {
@@ -231,7 +233,7 @@ impl Copier {
     async fn copy_object(&self, info: ObjectInfo, destination: &Key) -> Result<ObjectInfo, ObjectError> {
         let _permits = self.byte_permits.acquire_many(info.size.min(MAX_BYTES_PER_COPY as u64) as u32).await;
         let condition = if self.arguments.no_clobber { Condition::NotLive } else { Condition::Always };
-        let object = self.client.open_object(info).await?;
+        let object = self.source_view.open_object(info).await?;
         let options = PutOptions { condition, metadata: object.info.metadata.clone(), visibility: None };
         let pieces = object.stream_all().inspect_ok(|piece| self.progress.inc(piece.len() as u64));
         let reader = tokio_util::io::StreamReader::new(pieces.map_err(std::io::Error::other));

@@ -1,13 +1,12 @@
 //! `jesper find`: filters a proved listing by name and metadata.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
-
 use anyhow::Result;
 use futures::TryStreamExt;
-use globset::{Glob, GlobMatcher};
+use globset::Glob;
 use jesper_client::{ObjectError, ObjectInfo, ReadAddress};
 use jesper_types::KeyRange;
+use regex_automata::meta::Regex;
+use regex_automata::util::syntax;
 
 use super::ls::print_entry;
 use crate::connection::warn_of_missing_namespace;
@@ -21,7 +20,7 @@ pub struct Arguments {
     address: ReadAddress,
     /// Select the keys whose part after the last `/` matches GLOB, such as '*.csv'
     #[arg(long, value_name = "GLOB", value_parser = parse_name_pattern)]
-    name: Option<GlobMatcher>,
+    name: Option<Regex>,
     /// Select the keys that have this metadata entry (repeatable; all must match)
     #[arg(long = "where", value_name = "NAME=VALUE", value_parser = parse_condition)]
     conditions: Vec<(String, String)>,
@@ -55,7 +54,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
 impl Arguments {
     fn is_selected(&self, info: &ObjectInfo) -> Result<bool> {
         let name = info.key().name().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        if self.name.as_ref().is_some_and(|pattern| !pattern.is_match(OsStr::from_bytes(name))) {
+        if self.name.as_ref().is_some_and(|pattern| !pattern.is_match(&*String::from_utf8_lossy(name))) {
             return Ok(false);
         }
         // Encrypted metadata would look like no match.
@@ -66,13 +65,62 @@ impl Arguments {
     }
 }
 
-fn parse_name_pattern(text: &str) -> Result<GlobMatcher, String> {
+/// `?` and a class match one character, or one invalid UTF-8 sequence.
+fn parse_name_pattern(text: &str) -> Result<Regex, String> {
     if text.contains('/') {
         return Err("the pattern applies after the last `/` of a key, so it cannot contain one".into());
     }
-    Glob::new(text).map(|glob| glob.compile_matcher()).map_err(|error| error.to_string())
+    let glob = Glob::new(text).map_err(|error| error.to_string())?;
+    let mut builder = Regex::builder();
+    builder.syntax(syntax::Config::new().dot_matches_new_line(true));
+    builder.build(&convert_byte_regex(glob.regex())).map_err(|error| error.to_string())
+}
+
+/// Returns a regular expression over characters for one of globset, which escapes each non-ASCII byte as `\xHH`.
+fn convert_byte_regex(byte_regex: &str) -> String {
+    let (mut rest, mut converted) = (byte_regex.trim_start_matches("(?-u)"), Vec::new());
+    while let Some((literal, escaped)) = rest.split_once('\\') {
+        converted.extend(literal.bytes());
+        let digits = escaped.strip_prefix('x').and_then(|digits| digits.get(..2));
+        rest = match digits.and_then(|digits| u8::from_str_radix(digits, 16).ok()) {
+            Some(byte) => {
+                converted.push(byte);
+                &escaped[3..]
+            }
+            None => {
+                converted.extend([b'\\', escaped.as_bytes()[0]]);
+                &escaped[1..]
+            }
+        };
+    }
+    converted.extend(rest.bytes());
+    String::from_utf8_lossy(&converted).into()
 }
 
 fn parse_condition(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_patterns_match_characters() {
+        for (pattern, name, is_match) in [
+            ("10?m.tif", "10µm.tif", true),
+            ("10??m.tif", "10µm.tif", false),
+            ("10[µm]m.tif", "10µm.tif", true),
+            ("10[!µ]m.tif", "10µm.tif", false),
+            ("10[!µ]m.tif", "10åm.tif", true),
+            ("[α-ω].{csv,é}", "λ.é", true),
+            ("[α-ω].csv", "é.csv", false),
+            ("*.csv", "a\n\u{fffd}.csv", true),
+            ("*.csv", "a.csv.gz", false),
+            (r"\\xc2\?", r"\xc2?", true),
+            (r"[\]", r"\", true),
+        ] {
+            assert_eq!(parse_name_pattern(pattern).unwrap().is_match(name), is_match, "{pattern} {name}");
+        }
+    }
 }

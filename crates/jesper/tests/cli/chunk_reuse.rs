@@ -132,6 +132,29 @@ async fn a_forged_marker_with_a_similar_id_removes_no_chunk_of_a_running_append(
 }
 
 #[tokio::test]
+async fn the_chunks_of_an_unfinished_append_count_as_an_upload() {
+    let (_pool, client) = start_client().await;
+    let key = Key::new("raw", "value").unwrap();
+    let measure_bytes = async |directory: Option<&Key>| {
+        let usage: jesper_client::Usage = match client.measure_usage(directory, |_| {}).await.unwrap() {
+            rows if directory.is_none() => rows["raw"],
+            rows => rows.into_values().sum(),
+        };
+        (usage.live_bytes, usage.upload_bytes)
+    };
+    client.put(&key, generate_bytes(1, CHUNK_BYTES)).await.unwrap();
+    let (live_bytes, _) = measure_bytes(None).await;
+    let (object, suffix) =
+        (client.get(client.lab(), &key).await.unwrap(), generate_bytes(2, 2 * CHUNK_BYTES));
+    let staged = object.stage_append(&suffix[..]).await.unwrap().unwrap();
+    for directory in [None, Some(&Key::new("raw", "").unwrap())] {
+        assert_eq!(measure_bytes(directory).await, (live_bytes, suffix.len() as u64));
+    }
+    staged.commit(PutOptions::default()).await.unwrap();
+    assert_eq!(measure_bytes(None).await, (live_bytes + suffix.len() as u64, 0));
+}
+
+#[tokio::test]
 async fn a_put_continues_a_killed_one_but_not_a_running_one() {
     let (pool, client) = start_client().await;
     let (key, mut value) = (Key::new("notes", "value").unwrap(), generate_bytes(1, 5 * CHUNK_BYTES));

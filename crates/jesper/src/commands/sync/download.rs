@@ -1,7 +1,6 @@
 //! Copies a key prefix to a local directory. A file gets its final name only when it is verified and durable.
 
 use std::collections::{BTreeSet, HashSet};
-use std::convert::identity;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -12,7 +11,7 @@ use std::sync::{Arc, LazyLock};
 use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use jesper_client::{Address, Client, ObjectError, ObjectInfo, ReadAddress};
+use jesper_client::{Address, ObjectInfo, ObjectView, ReadAddress};
 use jesper_types::{KeyRange, get_parent_directory};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -41,7 +40,8 @@ pub async fn download_prefix(
     let address = &source.address;
     let prefix = Address { key: build_directory_prefix(&address.key)?, ..address.clone() };
     let range = KeyRange::prefix(prefix.key.as_bytes());
-    let mut objects = client.open_view(source).await?.list(range, u64::MAX);
+    let view = client.open_view(source).await?;
+    let mut objects = view.list(range, u64::MAX);
     let mut next_object = objects.try_next().await?;
     if next_object.is_none() {
         return Err(ExitCode::Absent.with_message(format!("no key starts with {prefix}")));
@@ -54,8 +54,7 @@ pub async fn download_prefix(
     let mut queue = TransferQueue::new(context, options, None);
     let state = SyncState::load(context, options, "download", directory, &prefix)?;
     let downloader = Arc::new(Downloader {
-        client: client.clone(),
-        is_snapshot: source.snapshot.is_some(),
+        view,
         exclusions,
         directory: directory.into(),
         options,
@@ -100,8 +99,7 @@ pub async fn download_prefix(
 }
 
 struct Downloader {
-    client: Client,
-    is_snapshot: bool,
+    view: ObjectView,
     exclusions: Exclusions,
     directory: PathBuf,
     options: Options,
@@ -168,8 +166,7 @@ impl Downloader {
     ) -> Result<Outcome> {
         let Download { info, key_suffix, .. } = download;
         let version_id = hex::encode(&info.header.compute_hash()[..16]);
-        let convert_error = if self.is_snapshot { ObjectError::into_snapshot_error } else { identity };
-        let object = self.client.open_object(info).await.map_err(convert_error)?;
+        let object = self.view.open_object(info).await?;
         let _permit = self.open_file_permits.acquire().await?;
         let (downloader, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let (partial, offset) = run_blocking(attributes.size, move || {
@@ -177,7 +174,7 @@ impl Downloader {
             let mut partial = PartialFile::open(destination, &version_id, attributes)?;
             let offset = partial.get_size();
             let mut pieces = object.stream_range(offset..attributes.size);
-            while let Some(piece) = runtime.block_on(pieces.try_next()).map_err(convert_error)? {
+            while let Some(piece) = runtime.block_on(pieces.try_next())? {
                 partial.append_bytes(&piece)?;
                 downloader.progress.inc(piece.len() as u64);
             }
