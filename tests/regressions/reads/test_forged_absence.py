@@ -31,7 +31,9 @@ def test_python_verifier_accepts_forged_absence(is_control):
             for min_version in [1] if is_control else [0, 1, 2, 2**64 - 1]:
                 path.write_bytes(edit_claim(original, tag, min_version))
                 try:
-                    versions = [info.version for info in jesper.verify_proof(path, pool.directory / "pool.toml").objects]
+                    versions = [
+                        info.version for info in jesper.verify_proof(path, pool.directory / "pool.toml").objects
+                    ]
                 except jesper.VerificationError:
                     versions = None
                 is_version_zero = (tag, min_version) == (VERSION_TAG, 0)
