@@ -78,8 +78,9 @@ def test_a_text_file_repeats_its_failures(filesystem, client, pool, root, large_
     with filesystem.open(f"{root}/a", "r") as file:
         file.read(1)
         pool.run_command("rm", "--purge", f"{root}/a")
-        with pytest.raises(jesper.NotFoundError):
+        with pytest.raises(jesper.JesperError, match="is purged") as failure:
             file.readline()
+        assert not isinstance(failure.value, OSError)
         with pytest.raises(jesper.JesperError, match="earlier read"):
             file.readline()
 
