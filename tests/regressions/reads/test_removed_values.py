@@ -14,6 +14,8 @@ from regressions.harness.pool import Pool
 from regressions.harness.s3 import ACCESS_KEY, SECRET_KEY, Gateway, call_s3
 from regressions.harness.support import MIB, require, require_within
 
+from .support import replicate_all_writes
+
 ROW_COUNT, COLUMN_COUNT = 8, 1 << 17
 
 
@@ -105,16 +107,20 @@ def test_snapshot_bucket_reports_purge_as_404(is_control):
         pool.run_checked("put", "-", "lab-00:paper/chunk", input_bytes=os.urandom(2 * MIB))
         create_snapshot(pool)
         os.environ["JESPER_TEST_PAUSE_POINT"] = "before-s3-value-read"
+        # The paused gateway can hold a lock in its state directory.
+        pool.command_defaults["config"] = pool.create_client("lab-01")
         gateway = Gateway(pool, "--timeout=120s")
+        pool.command_defaults["config"] = None
         del os.environ["JESPER_TEST_PAUSE_POINT"]
         s3 = gateway.create_client(read_timeout=240)
         response = executor.submit(call_s3, s3.get_object, Bucket="lab-00.paper.v1", Key="chunk")
         require(wait_for_pause(gateway.process), "the gateway has ended")
         if not is_control:
-            pool.run_checked("rm", "--purge", "lab-00:paper/chunk", config=pool.create_client("lab-00"))
-            pool.wait_until_replicated("lab-00:paper/chunk")
+            pool.run_checked("rm", "--purge", "lab-00:paper/chunk")
+            replicate_all_writes(pool, "lab-00:paper/chunk")
         gateway.process.send_signal(signal.SIGCONT)
-        assert response.result()[:2] == ((200, "") if is_control else (403, "InvalidObjectState"))
+        result = response.result()
+        assert result[:2] == ((200, "") if is_control else (403, "InvalidObjectState")), result
 
 
 def test_snapshot_cp_reports_purge_as_unavailable(is_control):
