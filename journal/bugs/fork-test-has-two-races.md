@@ -8,4 +8,5 @@
   That report leaves before the forwarded head, and can even answer an earlier probe. This is from reading the code; the failed run has no trace of messages.
   A holder that is killed at that moment takes the only copy of one head with it, and the guarantee starts only once both heads are on honest nodes that can reach each other. No node can forward a head in zero time.
 - **Replacement:** the test kills the recipient once a second honest node has the evidence. It still requires evidence in all labs within 30 s, without the recipient, and the resumption.
-  It no longer checks how soon a head is forwarded. The simulator's `stop_holder_of_unlogged_head` does that without a race: it cuts the holder's power 20 ms after the head was sent.
+  Another model checked it, and found it weaker: it would pass if a replica spread only finished evidence, and no scenario covered a next commit with a wrong root.
+  `stop_holder_of_rejected_head` now does, without a race: it cuts the holder's power 20 ms after that head was sent, before the valid one is signed.

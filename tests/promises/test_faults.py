@@ -204,7 +204,7 @@ def test_forks_are_caught_during_splits_and_an_outage(start_pool):
 
 
 def test_fork_by_the_writer_is_caught_although_its_only_holder_is_killed(start_pool):
-    """The simulator's `stop_holder_of_unlogged_head` checks how soon the holder passes the head on."""
+    """The simulator's `stop_holder_of_rejected_head` stops the holder before any evidence exists."""
     pool = start_pool()
     log_paths = pool.start_forking_labs([0])
     pool.run_load()

@@ -10,7 +10,7 @@ import ctypes, mmap, os, sys
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_ssize_t
 libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
-for index in range(10):
+for index in range(int(sys.argv[3])):
     descriptor = os.open("/scratch/block", os.O_RDWR | os.O_CREAT)
     assert os.write(descriptor, b"x" * (4 << 20)) == 4 << 20
     assert libc.mmap(None, int(sys.argv[1]), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0) != -1
@@ -47,7 +47,7 @@ def run_task(program, *arguments, name="task.py"):
 
 
 def assert_mappings_exceed_limit(mapped_bytes, is_control):
-    result = run_task(MAPPING_PROGRAM, mapped_bytes, "keep" if is_control else "close")
+    result = run_task(MAPPING_PROGRAM, mapped_bytes, "keep" if is_control else "close", 10)
     assert result.returncode != 0, "a task with 40 MiB of deleted files was accepted"
     require("of 16777216 bytes" in result.stderr, result.stderr)
 
@@ -67,6 +67,11 @@ def test_mapped_files_exceed_scratch(is_control):
 @pytest.mark.xfail(reason="a deleted file without a descriptor counts only up to the end of its mapping")
 def test_partly_mapped_files_exceed_scratch(is_control):
     assert_mappings_exceed_limit(4096, is_control)
+
+
+def test_long_mapping_of_small_file_exceeds_scratch(is_control):
+    result = run_task(MAPPING_PROGRAM, 10 << 30, "keep" if is_control else "close", 1)
+    assert result.returncode == 0, result.stderr
 
 
 def test_preallocation_fills_worker_disk(is_control):

@@ -48,6 +48,17 @@ pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsa
     usage
 }
 
+/// Returns an upper bound on what `pids` and their reaped children have written to files, also through mappings.
+pub(super) fn count_written_bytes(pids: &[u32]) -> u64 {
+    let count_bytes = |pid| match fs::read_to_string(format!("/proc/{pid}/io")) {
+        Ok(text) => sum_fields(&text, &["wchar"]).max(sum_fields(&text, &["write_bytes"])),
+        // An undumpable process hides the file, and one that has exited counts for its parent.
+        Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => u64::MAX,
+        Err(_) => 0,
+    };
+    pids.iter().map(count_bytes).fold(0, u64::saturating_add)
+}
+
 pub(super) fn list_children(thread_directory: &Path) -> Vec<u32> {
     let children = fs::read_to_string(thread_directory.join("children")).unwrap_or_default();
     children.split_whitespace().filter_map(|child| child.parse().ok()).collect()

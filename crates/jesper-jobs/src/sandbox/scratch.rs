@@ -19,7 +19,7 @@ use cap_std::{
 
 use super::{
     TaskError,
-    process_tree::measure_process_tree,
+    process_tree::{count_written_bytes, measure_process_tree},
     result_files::{MAX_DEPTH, WORKING_DIRECTORY},
     tree_removal::clear_directory,
 };
@@ -123,18 +123,17 @@ impl ScratchDirectory {
         }
         // Only root can read the size of a file that has neither a name nor a descriptor.
         let mut mapped_lengths = HashMap::<u64, u64>::new();
-        for pid in pids {
+        for pid in &pids {
             let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
             for (inode, length) in String::from_utf8_lossy(&maps).lines().filter_map(parse_unlinked_mapping) {
                 let known_length = mapped_lengths.entry(inode).or_default();
                 *known_length = length.max(*known_length);
             }
         }
-        for (inode, length) in mapped_lengths {
-            let byte_count = usage.count_new_bytes(inode, length);
-            usage.byte_count = usage.byte_count.saturating_add(byte_count);
-        }
-        Ok(usage.byte_count)
+        let lengths = mapped_lengths.into_iter().map(|(inode, length)| usage.count_new_bytes(inode, length));
+        // A mapping can be far longer than its file.
+        let mapped_bytes = lengths.fold(0, u64::saturating_add).min(count_written_bytes(&pids));
+        Ok(usage.byte_count.saturating_add(mapped_bytes))
     }
 }
 

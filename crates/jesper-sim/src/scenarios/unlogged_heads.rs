@@ -1,6 +1,6 @@
 //! Scenarios in which a lying writer gives two replicas conflicting heads that neither can replay.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use jesper_types::{
     wire::{Refusal, Request, Response},
@@ -18,6 +18,7 @@ use crate::{
 
 pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     stop_holder_of_unlogged_head,
+    stop_holder_of_rejected_head,
     restart_isolated_holder_of_unlogged_head,
     hide_fork_among_invalid_heads,
     report_fork_after_invalid_heads,
@@ -33,6 +34,20 @@ pub fn stop_holder_of_unlogged_head(simulation: &mut Simulation, roles: Roles) -
     append_future_commits(simulation, &target, roles.replicas[0], 0..1)?;
     simulation.crash_node(roles.replicas[0], true);
     append_future_commits(simulation, &target, roles.replicas[1], 0..1)?;
+    require_evidence(simulation, &target)
+}
+
+/// One replica rejects the next commit for its root, and loses power before the writer signs the valid one. It stays down.
+pub fn stop_holder_of_rejected_head(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let target = select_target(simulation, roles.replicas[0]);
+    let counter = Counter { sequence: target.last_head.counter.sequence + 1, ..target.last_head.counter };
+    let head = Head { counter, tree_root: [1; 32], ..*target.last_head };
+    let head = simulation.pool.get_node_key(&head.signer.node).sign(simulation.verifier.pool(), head);
+    simulation
+        .send_as_writer(roles.replicas[0], Arc::new(Commit { head, body: CommitBody::Write(Vec::new()) }));
+    simulation.run_for(PROCESSING_TIME)?;
+    simulation.crash_node(roles.replicas[0], true);
+    simulation.try_put()?;
     require_evidence(simulation, &target)
 }
 

@@ -229,22 +229,24 @@ fn files_have_their_format_version_and_a_later_version_is_refused() {
     let mut paths = entries.map(|entry| entry.unwrap().path());
     let watermark_path = paths.find(|path| path.extension() == Some("head".as_ref())).unwrap();
     pool.add_user("alice", "");
-    for (path, magic, version, command, exit_code) in [
-        (pool.get_path("proof"), "jesper-proof", 5, "verify proof", 6),
-        (pool.get_path("export"), "jesper-snapshot", 5, "verify export", 6),
-        (watermark_path, "jesper-watermark", 2, "get lab-00:raw/a", 1),
+    // A file has the lowest version that holds its contents.
+    for (path, magic, [version, max_version], command, exit_code) in [
+        (pool.get_path("proof"), "jesper-proof", [5, 6], "verify proof", 6),
+        (pool.get_path("export"), "jesper-snapshot", [5, 5], "verify export", 6),
+        (watermark_path, "jesper-watermark", [2, 2], "get lab-00:raw/a", 1),
         (
             pool.get_lab_directory(0).join("pool.updates"),
             "jesper-updates",
-            3,
+            [3, 4],
             "user list --lab-dir pool/lab-00",
             1,
         ),
     ] {
         let original = std::fs::read(&path).unwrap();
         let body = original.strip_prefix(&[magic.as_bytes(), &[version]].concat()[..]).expect(magic);
-        std::fs::write(&path, [magic.as_bytes(), &[version + 1], body].concat()).unwrap();
-        let message = format!("format version {}, but this build reads versions 1 to {version}", version + 1);
+        std::fs::write(&path, [magic.as_bytes(), &[max_version + 1], body].concat()).unwrap();
+        let message =
+            format!("format version {}, but this build reads versions 1 to {max_version}", max_version + 1);
         pool.run_line(0, command).assert_failure(exit_code, &message);
         std::fs::write(&path, original).unwrap();
         pool.run_line(0, command).assert_success();

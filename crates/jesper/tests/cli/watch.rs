@@ -176,7 +176,8 @@ fn a_pool_restored_from_backups_refuses_newer_cursors_and_watermarks_with_a_next
         pool.start_all().unwrap();
     };
     put_key(&pool, "run/a");
-    run_on_stopped_pool("tar -cSf backup.tar pool/*/nodes/*/data");
+    // With the node directories' records, no node can tell that its store is an older copy.
+    run_on_stopped_pool("tar -cSf backup.tar pool/*/nodes/*/data pool/*/nodes/*/store-*");
     put_key(&pool, "run/lost");
     assert_eq!(list_changes(pool.run(1, &WATCH_ONCE)).len(), 2);
     run_on_stopped_pool("rm -r pool/*/nodes/*/data pool/lab-00/state && tar -xf backup.tar");
