@@ -241,7 +241,7 @@ pub enum Response {
     LogPath(#[borsh(deserialize_with = "bounds::decode_path")] Vec<Hash>),
     Age {
         counter: Option<Counter>,
-        /// The node has run throughout the last `min_age`, so no downtime has lowered `counter`.
+        /// Neither downtime nor a late certificate within the last `min_age` has lowered `counter`.
         is_uninterrupted: bool,
     },
     /// Another command holds the membership lock, or has published a change that the caller lacks.

@@ -54,6 +54,13 @@ pub(crate) struct AgeTracker {
 #[derive(Default)]
 struct ShardAges {
     log: AgeLog,
+    /// The counters that this node has held for a whole [`SAMPLE_INTERVAL`] without their certificates. Such a commit
+    /// can be saved earlier than `log` shows. It is not stored, because a restart is an interruption.
+    uncertified_log: AgeLog,
+    /// The counter of the last head at the previous sample.
+    held_counter: Option<Counter>,
+    /// When this process opened the shard or an ancestor. The ages that it has adopted omit `uncertified_log`.
+    opened_at: Uptime,
     is_modified: bool,
     /// The answers to the last request, until every replica has answered.
     reports: Option<BTreeMap<NodeId, Vec<AgeSample>>>,
@@ -90,9 +97,14 @@ impl AgeTracker {
         self.now
     }
 
-    /// Returns whether the uptime has omitted nothing within the last `duration`.
-    pub fn has_run_for(&self, duration: u64) -> bool {
-        compute_age(self.now, self.resumed_at) >= duration
+    /// Returns whether [`Self::find_counter`] is an upper bound too: this node has held the shard throughout
+    /// `min_age`, and no later commit of that age was waiting for its certificate.
+    pub fn is_uninterrupted(&self, id: &ShardId, min_age: u64) -> bool {
+        self.shards.get(id).is_some_and(|ages| {
+            compute_age(self.now, self.resumed_at.max(ages.opened_at)) >= min_age
+                && ages.uncertified_log.find_counter(self.now, min_age)
+                    <= ages.log.find_counter(self.now, min_age)
+        })
     }
 
     /// Returns the highest counter of shard `id` that has been certified for at least `min_age`.
@@ -103,7 +115,7 @@ impl AgeTracker {
     /// Requests the reports at once, because the replicas drop the shard soon after a learner has copied it.
     pub fn open_shard(&mut self, context: &mut Context, shard: &Shard) {
         let log = load_metadata(&context.ledger, &get_metadata_key(&shard.id));
-        let mut ages = ShardAges { log, ..ShardAges::default() };
+        let mut ages = ShardAges { log, opened_at: self.now, ..ShardAges::default() };
         ages.request_reports(context, shard, self.now);
         self.shards.insert(shard.id, ages);
     }
@@ -115,6 +127,9 @@ impl AgeTracker {
             let samples = parent.log.derive_successor(base.counter).list_samples(self.now);
             let ages = self.shards.entry(successor_id).or_default();
             ages.log.merge_reports(self.now, &[&samples], 1);
+            let samples = parent.uncertified_log.derive_successor(base.counter).list_samples(self.now);
+            ages.uncertified_log.merge_reports(self.now, &[&samples], 1);
+            ages.opened_at = ages.opened_at.max(parent.opened_at);
             if parent.reports.is_none() {
                 (ages.requested_at, ages.request_interval) = (parent.requested_at, parent.request_interval);
             }
@@ -132,9 +147,11 @@ impl AgeTracker {
         for (id, local) in shards {
             let ages = self.shards.entry(*id).or_default();
             ages.answered_labs.clear();
-            if let Some(counter) = local.get_certified_counter(context) {
-                ages.is_modified |= ages.log.record_counter(self.now, counter);
-            }
+            ages.record_counters(
+                self.now,
+                local.get_certified_counter(context),
+                local.get_last_counter(context),
+            );
             if compute_age(self.now, ages.requested_at) >= ages.request_interval {
                 ages.request_reports(context, &local.shard, self.now);
             }
@@ -188,6 +205,16 @@ impl AgeTracker {
 }
 
 impl ShardAges {
+    fn record_counters(&mut self, now: Uptime, certified: Option<Counter>, held: Option<Counter>) {
+        if let Some(counter) = certified {
+            self.is_modified |= self.log.record_counter(now, counter);
+        }
+        let previously_held = std::mem::replace(&mut self.held_counter, held);
+        if let Some(counter) = previously_held.filter(|_| previously_held > certified) {
+            self.uncertified_log.record_counter(now, counter);
+        }
+    }
+
     fn request_reports(&mut self, context: &mut Context, shard: &Shard, now: Uptime) {
         self.reports = Some(BTreeMap::new());
         self.requested_at = now;

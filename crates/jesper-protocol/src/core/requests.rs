@@ -120,7 +120,7 @@ impl Core {
                 self.find_shard(&shard, &KeyRange::full())?;
                 Some(Response::Age {
                     counter: self.ages.find_counter(&shard, min_age),
-                    is_uninterrupted: self.ages.has_run_for(min_age),
+                    is_uninterrupted: self.ages.is_uninterrupted(&shard, min_age),
                 })
             }
             Request::Routes { shard, range } => Some(Response::Routes(
