@@ -187,20 +187,24 @@ impl Copier {
             return Ok(Outcome::Planned { source, destination });
         }
         let result = match existing_copy {
-            Some(copy) => Ok(copy),
-            None => Box::pin(self.copy_object(info.clone(), &destination)).await,
-        };
-        let copy = match result {
-            // The copy of an interrupted command can arrive late.
-            Err(ObjectError::Record(Error::Conflict { .. })) if self.arguments.no_clobber => {
-                let existing = client.get_info(client.lab(), &destination).await?;
-                let Some(copy) = Box::pin(self.find_moved_copy(&info, existing)).await? else {
-                    return Ok(Outcome::Skipped);
-                };
-                copy
+            Some(copy) => Box::pin(self.rewrite_copy(info, copy)).await,
+            None => {
+                let condition =
+                    if self.arguments.no_clobber { Condition::NotLive } else { Condition::Always };
+                match Box::pin(self.copy_object(info.clone(), &destination, condition)).await {
+                    // The copy of an interrupted command can arrive late.
+                    Err(ObjectError::Record(Error::Conflict { .. })) if self.arguments.no_clobber => {
+                        let existing = client.get_info(client.lab(), &destination).await?;
+                        let Some(copy) = Box::pin(self.find_moved_copy(&info, existing)).await? else {
+                            return Ok(Outcome::Skipped);
+                        };
+                        Box::pin(self.rewrite_copy(info, copy)).await
+                    }
+                    result => result,
+                }
             }
-            result => result.with_context(|| format!("cannot copy {}", format_key(&source)))?,
         };
+        let copy = result.with_context(|| format!("cannot copy {}", format_key(&source)))?;
         if self.mode == Mode::Move {
             jesper_types::test_hooks::reach_pause_point("before-move-deletion");
             // The condition keeps a value that was written after the copied one.
@@ -230,9 +234,26 @@ impl Copier {
         Ok((source_hash == existing_hash).then_some(existing))
     }
 
-    async fn copy_object(&self, info: ObjectInfo, destination: &Key) -> Result<ObjectInfo, ObjectError> {
+    /// Gives `copy`, which equals `source`, a new version. A concurrent move of `copy` then cannot delete it, although
+    /// that move may have accepted `source` as its own copy.
+    async fn rewrite_copy(&self, source: ObjectInfo, copy: ObjectInfo) -> Result<ObjectInfo, ObjectError> {
+        let (destination, condition) = (copy.key().clone(), Condition::Version(copy.header.version));
+        let options = PutOptions { condition, metadata: copy.metadata.clone(), visibility: None };
+        // An empty append reuses the chunks.
+        let Some(staged) = self.client.open_object(copy).await?.stage_append(&[][..]).await? else {
+            return self.copy_object(source, &destination, condition).await;
+        };
+        let saved = staged.commit(options).await?;
+        Ok(self.client.describe_header(self.client.lab(), saved.into_inner().header))
+    }
+
+    async fn copy_object(
+        &self,
+        info: ObjectInfo,
+        destination: &Key,
+        condition: Condition,
+    ) -> Result<ObjectInfo, ObjectError> {
         let _permits = self.byte_permits.acquire_many(info.size.min(MAX_BYTES_PER_COPY as u64) as u32).await;
-        let condition = if self.arguments.no_clobber { Condition::NotLive } else { Condition::Always };
         let object = self.source_view.open_object(info).await?;
         let options = PutOptions { condition, metadata: object.info.metadata.clone(), visibility: None };
         let pieces = object.stream_all().inspect_ok(|piece| self.progress.inc(piece.len() as u64));

@@ -193,6 +193,33 @@ fn repeated_mv_without_clobbering_deletes_only_the_sources_that_are_copied() {
 }
 
 #[test]
+fn opposite_moves_without_clobbering_keep_one_of_two_equal_keys() {
+    let pool = DataPool::start(&["small"]);
+    pool.put_value("lab-00:raw/large", &vec![7; 3 << 20]);
+    // The stopped process must not hold a lock in the state directory that the other move uses.
+    pool.run_line("user add bob --lab-dir pool/lab-00").assert_success();
+    for name in ["small", "large"] {
+        let [first, second] = ["", "-copy"].map(|suffix| format!("lab-00:raw/{name}{suffix}"));
+        let value = pool.run_line(&format!("get {first}")).into_text();
+        pool.run_line(&format!("cp {first} {second}")).assert_success();
+        let mut command = pool.0.build_command(0);
+        command
+            .args(["--config", "pool/lab-00/users/bob/client.toml", "mv", "--no-clobber", &first, &second])
+            .env("JESPER_TEST_PAUSE_POINT", "before-move-deletion");
+        let child = command.stderr(Stdio::piped()).spawn().unwrap();
+        let process = procfs::process::Process::new(child.id() as i32).unwrap();
+        wait_until("mv has accepted the copy", || process.stat().unwrap().state == 'T');
+        pool.run_line(&format!("mv --no-clobber {second} {first}")).assert_success();
+        // SAFETY: The call takes no pointer, and the child is not reaped yet.
+        unsafe { libc::kill(child.id() as i32, libc::SIGCONT) };
+        let output = child.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(5), "{}", String::from_utf8_lossy(&output.stderr));
+        assert!(pool.run_line(&format!("get {first}")).into_text() == value);
+    }
+    assert_eq!(pool.list_keys("ls lab-00:raw"), "large small");
+}
+
+#[test]
 fn mv_keeps_a_source_that_is_not_copied_or_has_changed() {
     let pool = DataPool::start(&["a"]);
     pool.run_line("user add ada --lab-dir pool/lab-00 --allow read,delete").assert_success();
