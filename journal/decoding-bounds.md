@@ -19,6 +19,9 @@ A bound alone does not limit what a node keeps: 64 KiB for each of 16,384 shards
 The first bound on a range's ends was 64 KiB. An S3 user's `start-after` can be longer, and would have closed the connections that all of the gateway's users share.
 The decoder now admits 2 MiB, and the node refuses a read with more than 8 KiB.
 
+Bounds of 2 MiB on a promise, 8 MiB on a term start and 64 KiB on a log state's promises failed three simulator scenarios, whose liars pad those to reach the later checks.
+The first two may now fill a frame, because a node checks their size before it keeps them. A log state has at most 4,096 promises.
+
 ## The test
 
 `decoding_bounds.rs` takes the samples that pin the wire format, raises each length past a frame and repeats the item. The decoder must fail with a limit, and the longest accepted

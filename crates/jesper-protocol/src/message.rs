@@ -95,7 +95,7 @@ pub enum ShardMessage {
         term: Term,
         incarnation: u64,
     },
-    Promise(#[borsh(deserialize_with = "bounds::decode_medium")] Box<Signed<Promise>>),
+    Promise(#[borsh(deserialize_with = "bounds::decode_payload")] Box<Signed<Promise>>),
     Fetch(FetchRequest),
     FetchMore {
         id: u64,
@@ -209,7 +209,7 @@ pub struct LogState {
     pub is_unverified: bool,
     pub last_counter: Option<Counter>,
     /// Per writer, the highest term that the sender has promised.
-    #[borsh(deserialize_with = "bounds::decode_small")]
+    #[borsh(deserialize_with = "bounds::decode_page")]
     pub promised_terms: Vec<(Member, Term)>,
     /// As in [`ShardMessage::Receipt`], so that the receipts for a term start need no confirmation.
     pub comparison_nonce: u64,

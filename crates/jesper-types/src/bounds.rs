@@ -48,15 +48,15 @@ define_list_decoders! {
 }
 
 define_value_decoders! {
-    /// A key, the metadata or the removed versions of a record, a name, or a short list of keys or terms.
+    /// A key, the metadata or the removed versions of a record, a name, or a short list of keys.
     decode_small: 64 << 10;
     /// An item of evidence, of which nodes store only those up to 64 KiB.
     decode_evidence: 128 << 10;
-    /// An error message or a log, a membership update, a promise, a task definition, or a table with an entry per lab.
+    /// An error message or a log, a membership update, a task definition, or a table with an entry per lab.
     decode_medium: 2 << 20;
-    /// A record's value, the body of a commit without mutations, or a tally.
+    /// A record's value, a seal, or a tally.
     decode_large: 8 << 20;
-    /// A payload, or a list whose items take about their size in memory, that can fill a frame.
+    /// A value that takes about its size in memory and may fill a frame, such as a payload or a term start.
     decode_payload: 32 << 20;
 }
 

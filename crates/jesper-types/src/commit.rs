@@ -16,7 +16,7 @@ pub struct Commit {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CommitBody {
     Write(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Mutation>),
-    TermStart(#[borsh(deserialize_with = "bounds::decode_large")] TermStart),
+    TermStart(#[borsh(deserialize_with = "bounds::decode_payload")] TermStart),
     Seal(#[borsh(deserialize_with = "bounds::decode_large")] Seal),
     /// The Merkle log root of readers' nonces. Its head has the kind of a write, and the previous head's tree.
     ReadBarrier(Hash),
