@@ -181,7 +181,6 @@ fn a_pool_restored_from_backups_refuses_newer_cursors_and_watermarks_with_a_next
     put_key(&pool, "run/lost");
     assert_eq!(list_changes(pool.run(1, &WATCH_ONCE)).len(), 2);
     run_on_stopped_pool("rm -r pool/*/nodes/*/data pool/lab-00/state && tar -xf backup.tar");
-    pool.run(0, &["accept-loss"]).assert_success();
 
     let assert_next_step = || {
         let output = pool.run(1, &["get", "lab-00:raw/run/a"]);
