@@ -1,10 +1,11 @@
 """Submits Snakemake's jobs, and reports their ends."""
 
-import hashlib
 import math
-import shlex
+import os
+import tempfile
 import time
-from collections.abc import AsyncIterator, Iterable
+import uuid
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
@@ -13,22 +14,16 @@ from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
 from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
 
 import jesper
+from snakemake_executor_plugin_jesper._inputs import InputTree
+from snakemake_executor_plugin_jesper._outputs import install_outputs, write_logs
+from snakemake_executor_plugin_jesper._refusals import check_job, convert_paths, select_variables
+from snakemake_executor_plugin_jesper._script import build_script
 from snakemake_executor_plugin_jesper._transfer import FileTransfer
 
 STATUS_INTERVAL_SECONDS = 0.5
 QUEUED_NOTICE_SECONDS = 30
-# The command sees its inputs at their relative paths. Only declared outputs are saved, so temporary files and logs
-# with timestamps do not fail the verification.
-TASK_SCRIPT = """\
-mkdir /tmp/work && cd /tmp/work || exit
-[ ! -d /input ] || cp -RsT /input . || exit
-mkdir -p -- {directories} || exit
-bash -euo pipefail -c {command}
-status=$?
-for path in {logs}; do [ ! -f "$path" ] || cat -- "$path"; done
-[ $status = 0 ] || exit $status
-for path in {outputs}; do [ ! -e "$path" ] || cp -RL --parents -- "$path" /output || exit; done
-"""
+DEFAULT_MEMORY_MIB = 512
+MAX_IN_MEMORY_INPUT_MIB = 16
 
 
 class Executor(RemoteExecutor):  # type: ignore[misc]
@@ -40,8 +35,21 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
         except jesper.JesperError as error:
             raise WorkflowError(str(error)) from error
         self._transfer = FileTransfer(self._client, self._prefix)
+        self._umask = os.umask(0o077)
+        os.umask(self._umask)
+        for job in self.dag.needrun_jobs():
+            if not job.is_local:
+                try:
+                    check_job(job, self.workflow)
+                    # Inputs that other rules write are checked at the submission.
+                    generated_paths = {path for paths in self.dag.dependencies[job].values() for path in paths}
+                    InputTree(convert_paths(p for p in job.input if p not in generated_paths and os.path.exists(p)))
+                except (OSError, ValueError) as error:
+                    raise WorkflowError(f"Error in rule {job.name}: {error}") from error
 
     def run_job(self, job: Any) -> None:
+        for member in job if job.is_group() else [job]:
+            self._prepare_outputs(member)
         try:
             submitted = self._submit_job(job)
         except (jesper.JesperError, OSError, ValueError) as error:
@@ -72,23 +80,25 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
             except jesper.JesperError as error:
                 self.logger.warning(f"cannot cancel job {info.external_jobid}: {error}")
 
+    def _prepare_outputs(self, job: Any) -> None:
+        """As `job.prepare()`, without a shadow directory. After a failure, Snakemake deletes an output without a backup."""
+        self.workflow.async_run(job.check_protected_output())
+        for path in list_updated_outputs(job):
+            self.workflow.persistence.backup_output(Path(path))
+        self.workflow.async_run(job.remove_existing_output())
+
     def _submit_job(self, job: Any) -> jesper.Job:
-        if job.is_group() or not job.is_shell:
-            raise ValueError(f"{job.name} is not a single `shell` rule; list it under `localrules`, or use `shell`")
+        check_job(job, self.workflow)
         if job.conda_env_spec or job.container_img_url or job.env_modules:
             self.logger.warning(f"the software of rule {job.name} is not deployed; pass --jesper-environment")
-        outputs, logs = convert_paths(job.output), convert_paths(job.log)
-        script = TASK_SCRIPT.format(
-            directories=quote_paths(sorted({Path(), *(path.parent for path in outputs + logs)})),
-            command=shlex.quote(job.shellcmd),
-            logs=quote_paths(logs),
-            outputs=quote_paths(outputs),
-        )
+        tree = InputTree(convert_paths([*job.input, *list_updated_outputs(job)]))
+        digests = self._transfer.upload_inputs(tree.files)
+        variables = select_variables(job, self.workflow)
+        script = build_script(job, tree, digests, variables, self._umask, self.workflow.execution_settings.latency_wait)
         settings = self.executor_settings
         options = jesper.JobOptions(
-            wrap=script,
             name=job.name,
-            input=self._transfer.upload_inputs(convert_paths(job.input)),
+            input={digest: self._transfer.get_address(digest) for digest in digests.values()},
             environment=settings.environment,
             verify=settings.verify,
             labs=settings.labs,
@@ -96,12 +106,16 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
             cpus=job.threads or 1,
             mem=job.resources.get("mem_mb"),
             time=job.resources.get("runtime"),
-            scratch=job.resources.get("scratch_mb"),
+            scratch=compute_scratch_mib(job, tree),
             discard_files=True,
         )
-        digest = hashlib.sha256(repr(options).encode()).hexdigest()
-        options["output_prefix"] = f"{self._prefix}outputs/{job.name}/{digest}/"
-        return self._client.submit_job(**options)
+        # Snakemake has decided that the rule must run. A new prefix gives a new job, whose files no other job replaces.
+        options["output_prefix"] = f"{self._prefix}outputs/{job.name}/{uuid.uuid4().hex}/"
+        # Unlike `wrap`, a program is not limited to the length of one argument.
+        with tempfile.TemporaryDirectory() as directory:
+            program = Path(directory, "rule.sh")
+            program.write_bytes(os.fsencode(script))
+            return self._client.submit_job(program, **options)
 
     def _collect_outputs(self, info: SubmittedJobInfo) -> bool:
         """Returns whether the job has completed and its outputs are downloaded. Raises if it has failed."""
@@ -111,26 +125,32 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
                 info.aux["notice_time"] = math.inf
                 self.logger.warning(str(status))
             return False
-        for path in convert_paths(info.job.log):
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_text(submitted.read_logs().get(0, ""), encoding="utf-8")
+        logs = convert_paths(info.job.log)
+        task_log = submitted.read_logs().get(0, "") if logs else ""
+        if status.state != "completed":
+            for path in logs:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_text(task_log, encoding="utf-8")
         submitted.wait()
-        self._transfer.download_outputs(submitted.list_results()[0].files, convert_paths(info.job.output))
-        for output in info.job.output:
-            if output.is_directory:
-                Path(output).mkdir(parents=True, exist_ok=True)
+        outputs = convert_paths(info.job.output) + logs
+        with tempfile.TemporaryDirectory(dir=self.tmpdir) as directory:
+            task_directory = self._transfer.download_outputs(submitted, outputs, Path(directory))
+            install_outputs(task_directory, outputs, convert_paths(info.job.input), self._umask)
+        if logs:
+            write_logs(task_log, logs)
         return True
 
 
-def convert_paths(names: Iterable[str]) -> list[Path]:
-    paths = [Path(name) for name in names]
-    for path in paths:
-        if path.is_absolute() or ".." in path.parts:
-            raise ValueError(
-                f"{path} is outside the working directory, so a task cannot use it; add a link to it there"
-            )
-    return paths
+def list_updated_outputs(job: Any) -> list[str]:
+    return [path for path in job.output if path.flags.get("update") and os.path.exists(path)]
 
 
-def quote_paths(paths: Iterable[Path]) -> str:
-    return shlex.join(map(str, paths))
+def compute_scratch_mib(job: Any, tree: InputTree) -> int | None:
+    """Adds the copies of the inputs to the space that the rule has for its own files."""
+    input_mib = math.ceil(sum(status.st_size + 4096 for status in tree.files.values()) / 2**20)
+    if scratch_mib := job.resources.get("scratch_mb"):
+        return int(scratch_mib) + input_mib
+    if input_mib <= MAX_IN_MEMORY_INPUT_MIB:
+        return None
+    # Without --scratch, /tmp and /output each hold --mem.
+    return 2 * int(job.resources.get("mem_mb") or DEFAULT_MEMORY_MIB) + input_mib

@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import jesper
+from snakemake_executor_plugin_jesper._outputs import check_output_path
+from snakemake_executor_plugin_jesper._script import METADATA_FILE
 
 MAX_CONCURRENT_TRANSFERS = 16
 
@@ -17,19 +19,25 @@ class FileTransfer:
         self._addresses: dict[str, str] = {}
         """The record that holds each SHA-256 digest's content."""
 
-    def upload_inputs(self, paths: Iterable[Path]) -> dict[str, str]:
-        """Returns the address of each file in `paths`, and of each file in a directory of `paths`."""
-        files = sorted({file for path in paths for file in list_files(path)})
+    def upload_inputs(self, paths: Iterable[Path]) -> dict[Path, str]:
+        """Returns the SHA-256 digest of each file in `paths`."""
+        files = sorted(paths)
         with ThreadPoolExecutor(MAX_CONCURRENT_TRANSFERS) as threads:
-            return dict(zip(map(str, files), threads.map(self._upload_file, files), strict=True))
+            return dict(zip(files, threads.map(self._upload_file, files), strict=True))
 
-    def download_outputs(self, files: dict[str, str], declared_paths: list[Path]) -> None:
-        """Writes `files`, a mapping from paths to addresses. Another lab has chosen those paths, so they are checked."""
-        for name in files:
-            if not any(Path(name).is_relative_to(path) for path in declared_paths):
-                raise ValueError(f"the task returned the file {name!r}, which is not an output of its rule")
-        with ThreadPoolExecutor(MAX_CONCURRENT_TRANSFERS) as threads:
-            list(threads.map(self._download_file, map(Path, files), files.values()))
+    def get_address(self, digest: str) -> str:
+        return self._addresses[digest]
+
+    def download_outputs(self, job: jesper.Job, declared_paths: list[Path], directory: Path) -> Path:
+        """Writes the versions that `job` has saved below `directory`, and returns the directory of its task."""
+        files = job.list_results()[0].files
+        for name in files.keys() - {METADATA_FILE}:
+            check_output_path(name, declared_paths)
+        job.download_results(directory)
+        task_directory = directory / "0"
+        for name, address in files.items():
+            self._addresses.setdefault(hash_file(task_directory / name), address)
+        return task_directory
 
     def _upload_file(self, path: Path) -> str:
         digest = hash_file(path)
@@ -40,7 +48,7 @@ class FileTransfer:
             except jesper.NotFoundError:
                 self._upload_content(path, digest, address)
             self._addresses[digest] = address
-        return self._addresses[digest]
+        return digest
 
     def _upload_content(self, path: Path, digest: str, address: str) -> None:
         hasher = hashlib.sha256()
@@ -51,15 +59,6 @@ class FileTransfer:
                 writer.write(piece)
             if hasher.hexdigest() != digest:
                 raise OSError(f"{path} changed during its upload")
-
-    def _download_file(self, path: Path, address: str) -> None:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        self._client.get_file(address, path)
-        self._addresses.setdefault(hash_file(path), address)
-
-
-def list_files(path: Path) -> list[Path]:
-    return [file for child in path.iterdir() for file in list_files(child)] if path.is_dir() else [path]
 
 
 def hash_file(path: Path) -> str:

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from snakemake_executor_plugin_jesper._outputs import install_outputs
+from snakemake_executor_plugin_jesper._script import METADATA_FILE
 from snakemake_executor_plugin_jesper._transfer import FileTransfer
 
 WORKFLOW = r"""
@@ -50,6 +52,7 @@ def run_snakemake(directory, prefix, *arguments):
 def test_workflow_runs_in_the_pool(client, root, tmp_path):
     (tmp_path / "Snakefile").write_text(WORKFLOW)
     (tmp_path / "add.sh").write_text("#!/bin/sh\nawk '{ sum += $1 } END { print sum }' \"$@\"\n")
+    (tmp_path / "add.sh").chmod(0o755)
     (tmp_path / "data").mkdir()
     (tmp_path / "data/my numbers.txt").write_text("1\n2\n3\n4\n5\n")
     result = run_snakemake(tmp_path, root)
@@ -78,7 +81,32 @@ def test_errors_name_their_cause(root, tmp_path, rule, expected_error):
 
 def test_undeclared_file_is_not_downloaded(client, root, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    client.put(f"{root}/file", b"")
+    job = client.submit_job(wrap="touch Snakefile", output_prefix=f"{root}/")
+    job.wait(timeout=300)
     with pytest.raises(ValueError, match="not an output"):
-        FileTransfer(client, root).download_outputs({"Snakefile": f"{root}/file"}, [Path("a")])
+        FileTransfer(client, root).download_outputs(job, [Path("a")], tmp_path)
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    "metadata",
+    [
+        "d|755|./other||",
+        "d|755|./a/../other||",
+        "l|777|./a|/etc/passwd|",
+        "l|777|./a|Snakefile|",
+        "l|777|./a|/tmp/work/../etc|",
+        "l|777|./a/b|c/../d|",
+        "l|777|./a|data|l|777|./a/b|../data|",
+        "l|777|./a|data|f|777|./a||",
+        "p|644|./a||",
+        "d|755|",
+    ],
+)
+def test_invalid_metadata_changes_no_file(tmp_path, monkeypatch, metadata):
+    monkeypatch.chdir(tmp_path)
+    Path("download").mkdir()
+    Path("download", METADATA_FILE).write_text(metadata.replace("|", "\0"))
+    with pytest.raises(ValueError):
+        install_outputs(Path("download"), [Path("a")], [Path("data")], 0o022)
+    assert os.listdir() == ["download"]
