@@ -124,6 +124,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [job-result-integrity](job-result-integrity.md) | Each file names its job, a successor pins its predecessors' versions, and a cancellation is an outcome |
 | [job-defaults](job-defaults.md) | Remaining files fail a task, an environment runs its own programs, and every output is rerun |
 | [task-cost](task-cost.md) | The aim of 1 ms of CPU time per task is out of reach while every lab verifies every receipt |
+| [snakemake-equivalence](snakemake-equivalence.md) | A rule gives its local result, or the workflow is refused before it runs |
 
 ## Python and S3
 
@@ -180,7 +181,7 @@ and a later one can replace it. [The manual](../docs/README.md) describes the cu
 | [compatibility](compatibility.md) | Stored pools of each release and pinned wire bytes test upgrades |
 | [test-scheduling](test-scheduling.md) | All suites run concurrently within one CPU budget, with seeded pools and pause points |
 | [tests-of-open-bugs](tests-of-open-bugs.md) | Which expected failures run in CI, and which only on a quiet machine |
-| [replaced-tests](replaced-tests.md) | The tests that release 0.5.0 removed or changed, and what checks each rule now |
+| [replaced-tests](replaced-tests.md) | The tests that releases 0.5.0 and 0.6.0 removed or changed, and what checks each rule now |
 | [shard-structure](shard-structure.md) | Roles own their state, so the election, catch-up and reconfiguration rules have unit tests |
 
 ## Bugs

@@ -1,9 +1,9 @@
-# Tests that release 0.5.0 replaced
+# Replaced tests
 
-A test that demands an old rule must give way to one as strict for the new rule. To find them all, we compared the names of the test functions at `fc792cd` with today's:
+A test that demands an old rule must give way to one as strict for the new rule. For release 0.5.0, we compared the names of the test functions at `fc792cd` with those at `6abd8f41`:
 70 of about 1,600 are gone. That comparison does not see a changed body, so the second table lists those that the authors and reviewers, all models, reported.
 
-## Removed or renamed
+## Removed or renamed in 0.5.0
 
 | Commit | The rule that changed | Tests | Checked now by |
 |---|---|---|---|
@@ -19,7 +19,7 @@ A test that demands an old rule must give way to one as strict for the new rule.
 | `c2fbd2df`, `0d58b6ea`, `6b30ab89` | One [tick](ticks.md) per node, on a monotonic clock | One test each of `commit_clock.rs`, `commit_pacer.rs` and `inbox.rs` | The tests of `commit_clock.rs`, and the scenarios in `ticks.rs` |
 | `890deb11`, `3e31d03b`, `3447eb4f`, `1c19fb6d` | Reads probe avoided replicas, TLS keys are renewed, gossip is quieter, and the cache holds records | `fresh_read_asks_exactly_four_members_in_one_round_trip`, `stops_encrypting_at_the_limit_of_the_key`, `idle_node_sends_at_most_three_messages_a_second_at_any_pool_size`, `holds_a_bounded_number_of_complete_receipts_until_they_expire` | The tests that those commits added in the same crates |
 
-## Changed expectations
+## Changed expectations in 0.5.0
 
 | Test | Change | Second reader |
 |---|---|---|
@@ -35,3 +35,24 @@ A test that demands an old rule must give way to one as strict for the new rule.
 | `share_syncs_in_writers_site`, `defer_commits_to_busy_replica`, `directory_node_announces_...`, `only_fast_transfers_grow...`, `split_first_shard`, the tests of the sequencer and the write window | Two deferred replicas, announced seals, faster windows and longer loss timeouts | Yes |
 | `test_verification_deadlocks_on_credit` | It requires progress every 30 s, and no longer a total of 130 s | Yes |
 | `collectors_keep_every_retained_value_under_random_faults` | It searches up to 300 seeds, not 60, for an aborted upload | No |
+
+## Changed in 0.6.0
+
+The authors listed their changes. A second reader, a model that had not made the change, compared each with `6abd8f41` and asked whether the old test was wrong and the new one as strict.
+
+| Test | Change | Second reader |
+|---|---|---|
+| `test_fork_by_the_writer_is_caught_although_its_only_holder_is_killed` | It kills the holder only after another node has the evidence. It could kill the only copy of a head, which no promise covers | Weaker. The scenario `stop_holder_of_rejected_head` was added for that reason |
+| Two tests of `node_store.rs` | A replacement before the first start takes a new incarnation. The kept one was the bug | Accepted |
+| `old_disks/`, `multiple_faults/`, `test_restored_backups_convict_nobody`, the promise tests' machines, the restored pool of `watch.rs` | They remove or restore `store-position`, so that they still reach the peers' detection | Accepted; `watch.rs` not read |
+| `keep_quarantine_without_fifth_copy` | The same faults now require the erasure. Two new scenarios require that a quarantine is kept | Accepted |
+| `a_dropped_shard_triggers_a_checkpoint_only_if_it_frees_enough` | Any dropped value causes a checkpoint | Accepted |
+| `patterns_follow_rsync` | It follows rsync's real matches | Accepted, stricter |
+| `test_upgrade.py`, the version test of `proofs.rs` | Each level or version is one higher | Accepted; `proofs.rs` not read |
+| The unit tests of `membership_check.rs` | Only an answer to a request counts. The old test pinned the faulty rule | Accepted |
+| `test_repeated_revocation_reverts_confirmed_nodes` | Its set-up revocation exits with 4 | Accepted |
+| `hide_write_after_fork_of_unreached_term`, `exhaust_gossip_requests` | Their filters know the membership check | Accepted |
+| `departures.rs`, `test_outdated_nodes_spread_removal_by_replaced_keys`, two scenarios of erasure | The sponsors sign `--without-quorum`, and certificates have the format of level 6 | Accepted, stricter |
+| `test_replaced_root_keys.py`, `test_join_publishes_sponsor_rotation` | They pass `--force` to a rotation during an outage | Accepted |
+| `pool/tests.rs`, `pool/sites/tests.rs` | Six tests run on a pool of level 5 | Accepted. Gap: the convergence of amendments in any order has unit tests only at level 5 |
+| Two tests of `test_snakemake.py` | The script is executable, as the local executor requires, and a real job returns the undeclared file | Accepted: no assertion changed |
