@@ -153,8 +153,7 @@ impl LocalShard {
         let (term, update_count) = (writer.term, writer.update_count);
         let state = &mut writer.reconfiguration;
         // Otherwise a writer that has missed a revocation could move to replicas that have missed it too.
-        let is_checked = !context.checks_all_writes()
-            || context.now < context.get_membership_check_expiry(&self.shard.descriptor);
+        let is_checked = context.now < context.get_membership_check_expiry(&self.shard.descriptor);
         if is_checked
             && let Some(ApprovedPlan { plan, approvals, split_key, group }) =
                 state.take_approved_plan(&self.shard.descriptor.replicas)

@@ -24,6 +24,8 @@ const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
 pub(crate) const MAX_COMMIT_MUTATIONS: usize = 1024;
 const MAX_COMMIT_BYTES: usize = 2 << 20;
 const MAX_TICK_BYTES: usize = 256 << 10;
+/// A writer probes its replicas once a write has waited this long for the membership check.
+const CHECK_PROBE_DELAY: u64 = 400 * crate::MILLISECOND;
 const FAILOVER_TIMEOUT: u64 = 3 * SECOND;
 const NO_QUORUM_TIMEOUT: u64 = SECOND / 2;
 /// Refusing a write that is merely slow makes its client send the value again, which adds to an overload.
@@ -44,7 +46,6 @@ struct QueuedWrite {
     membership_generation: u64,
     /// The number of revoked keys of the own lab in that membership.
     revoked_key_count: usize,
-    needs_membership_check: bool,
     /// Loads the key's record.
     ticket: Option<ReadTicket>,
 }
@@ -52,7 +53,7 @@ struct QueuedWrite {
 impl QueuedWrite {
     /// An answer to a request that followed the write covers it, however late that answer is.
     fn awaits_membership(&self, check_expiry: Timestamp) -> bool {
-        self.needs_membership_check && self.received_at >= check_expiry
+        self.received_at >= check_expiry
     }
 
     /// A cancellation needs an old request id, and is harmless even if that id has already been applied.
@@ -155,12 +156,8 @@ impl LocalShard {
                 .find_pending_ticket(&mutation.key)
                 .or_else(|| self.prefetch_replaced_records(context, std::slice::from_ref(&mutation)))
         });
-        let needs_membership_check = context.checks_all_writes()
-            || RecordSalt::find_new_salt(&mutation.key, &mutation.operation).is_some();
-        if needs_membership_check {
-            context.poll_membership_check(self.descriptor());
-            gossip.send_membership_checks(context);
-        }
+        context.poll_membership_check(self.descriptor());
+        gossip.send_membership_checks(context);
         self.queue.0.push_back(QueuedWrite {
             ticket: ticket.flatten(),
             token,
@@ -171,7 +168,6 @@ impl LocalShard {
             received_at: context.now,
             membership_generation: context.membership.generation(),
             revoked_key_count: context.count_own_revoked_keys(),
-            needs_membership_check,
         });
         Ok(())
     }
@@ -297,6 +293,10 @@ impl LocalShard {
             && self.queue.awaits_membership(context.get_membership_check_expiry(self.descriptor()))
         {
             context.poll_membership_check(self.descriptor());
+            // No commit stalls meanwhile, so nothing else shows the writer that it must refuse or ask for a takeover.
+            if self.role.is_writer() && self.queue.has_waited(context, CHECK_PROBE_DELAY) {
+                self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
+            }
         }
         while self.queue.0.front().is_some_and(|write| self.has_expired(context, write))
             && let Some(write) = self.queue.pop_write(context)

@@ -10,6 +10,7 @@ use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     client::Action,
+    config::Config,
     faults::Fault,
     network::Endpoint,
     scheduler::SECOND,
@@ -23,9 +24,12 @@ pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
     revoke_key_of_writer_with_one_neighbour,
     revoke_user_of_writer_with_three_replicas,
     revoke_user_during_delayed_answers,
+    revoke_user_of_writer_at_level_5 after found_at_level_5,
+    cut_off_writer_with_expired_check,
 ];
 
 const OUTAGE_DURATION: u64 = 5 * SECOND;
+const MAX_TAKEOVER_DURATION: u64 = 6 * SECOND;
 
 pub fn restart_owner_after_revocation(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     miss_revocation(simulation, roles, true)
@@ -105,6 +109,40 @@ pub fn revoke_user_during_delayed_answers(simulation: &mut Simulation, roles: Ro
     require_revoked_user(simulation, &roles)?;
     simulation.heal_network();
     simulation.require_put().map(drop)
+}
+
+/// The writer cannot know whether it has missed the activation of level 6, and with that a confirmed revocation.
+pub fn revoke_user_of_writer_at_level_5(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    add_revocable_user(simulation, &roles)?;
+    simulation.require_put()?;
+    simulation.connect_only(&[roles.writers[0]]);
+    publish_revocation(simulation, &roles.replicas[1..]);
+    simulation.run_for(MEMBERSHIP_CHECK_WAIT_US)?;
+    require_revoked_user(simulation, &roles)?;
+    simulation.connect_only(&[roles.writers[0], roles.replicas[0], roles.replicas[1], roles.replicas[2]]);
+    simulation.run_for(OUTAGE_DURATION)?;
+    simulation.require_put().map(drop)
+}
+
+/// The writer signs no commit that could stall, and no connection fails. It must still let another node take over.
+pub fn cut_off_writer_with_expired_check(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    simulation.require_put()?;
+    simulation.run_for(OUTAGE_DURATION)?;
+    let (writer, replicas) = (Endpoint::Node(roles.writers[0]), roles.replicas.map(Endpoint::Node));
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        packet.source == writer && replicas.contains(&packet.destination)
+            || packet.destination == writer && replicas.contains(&packet.source)
+    }));
+    simulation.run_for(MEMBERSHIP_CHECK_WAIT_US)?;
+    let start_time = simulation.scheduler.now;
+    simulation.require_put()?;
+    let duration = simulation.scheduler.now - start_time;
+    ensure!(duration < MAX_TAKEOVER_DURATION, Convergence, "the put has taken {duration} us");
+    Ok(())
+}
+
+fn found_at_level_5(config: &mut Config) {
+    config.founding_level = 5;
 }
 
 fn get_revoked_key() -> PublicKey {

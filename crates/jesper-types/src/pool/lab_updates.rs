@@ -11,7 +11,7 @@ use crate::{Hash, LabId};
 pub const MEMBERSHIP_CHECK_PERIOD_US: u64 = 5_000_000;
 /// The wait that outlasts [`MEMBERSHIP_CHECK_PERIOD_US`] on another machine's monotonic clock.
 pub const MEMBERSHIP_CHECK_WAIT_US: u64 = MEMBERSHIP_CHECK_PERIOD_US / 10 * 11;
-/// From this active level on, every write needs a membership check. Before it, only a new private value does.
+/// From this active level on, every running node checks the membership for each write, with messages that have an id.
 pub const MEMBERSHIP_CHECK_LEVEL: crate::Level = 6;
 
 /// In a truncated response, the labs whose updates exceed this size come last.
