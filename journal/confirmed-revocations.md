@@ -40,6 +40,7 @@ The choice is forced: if a writer and three replicas can save a write, a confirm
 ## Not covered
 
 - A retired node that keeps running behind a partition with three replicas. Counting retired nodes would make every later revocation of that lab depend on all its shards.
+- A node that still runs 0.5.0, and is cut off from before the activation.
 - A forced seal, which can replace replicas without three answers.
 - A scheduler that has missed the revocation, and saves a file in a shared namespace through another node of its lab before gossip reaches it.
 
