@@ -11,7 +11,7 @@ pub use self::membership_lock::*;
 use crate::{
     BarrierNonce, BarrierProof, CertifiedHead, Commit, Counter, Evidence, Hash, Head, HistoryRange, Key,
     KeyRange, Level, LinkId, MembershipDigest, MembershipUpdate, NodeId, Operation, Proof, Query,
-    RecordCounter, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
+    RecordCounter, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term, bounds,
     saved_encoding::{deserialize_saved, serialize_saved},
     status::NodeStatus,
 };
@@ -26,6 +26,8 @@ pub const LARGE_VALUE_BYTES: usize = 32 << 10;
 pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
 /// The same for [`Request::NewRoutes`], which every client of an owner can send at the same time.
 pub const MAX_NEW_ROUTE_SUCCESSIONS: usize = 256;
+/// A page of evidence ends with the item that reaches this size, so a smaller page is the last.
+pub const EVIDENCE_PAGE_BYTES: usize = 1 << 20;
 /// The longest time for which a replica holds a [`Request::WaitForChange`].
 pub const CHANGE_WAIT_US: u64 = 30_000_000;
 /// Another caller can take a membership lock this long after its last acquisition.
@@ -51,16 +53,18 @@ pub enum Request {
     },
     /// Asks for the updates that the caller lacks. Answered by `Membership`.
     Membership(MembershipDigest),
-    PublishMembership(Vec<MembershipUpdate>),
+    PublishMembership(#[borsh(deserialize_with = "bounds::decode_updates")] Vec<MembershipUpdate>),
     /// Asks a replica to compare a head with its log. Answered by `Evidence`, empty if they agree.
     ReportHead(Box<Signed<Head>>),
     ReportEvidence(Evidence),
+    /// As `MissingEvidence` for all ids, with a page that can fill a frame.
     ListEvidence,
     /// Delivers an owner-signed commit to a replica, which validates it like one from the writer.
     Deliver(Arc<Commit>),
     /// To the writer: splits the shard before `key`, or at its median.
     Split {
         shard: ShardId,
+        #[borsh(deserialize_with = "bounds::decode_small")]
         key: Option<Vec<u8>>,
     },
     /// To a node of the owner: starts a term that cites the fork evidence.
@@ -71,7 +75,9 @@ pub enum Request {
     Status,
     /// A call to a service of the node process, such as the job scheduler.
     Service {
+        #[borsh(deserialize_with = "bounds::decode_small")]
         name: String,
+        #[borsh(deserialize_with = "bounds::decode_payload")]
         payload: Bytes,
     },
     /// As `Freshness`, but a fork does not stop it.
@@ -136,11 +142,13 @@ pub enum Request {
         nonce: BarrierNonce,
     },
     /// Asks for the successions below any of these shards, which are the newest that the caller knows. Answered by `Routes`.
-    NewRoutes(Vec<ShardId>),
+    NewRoutes(#[borsh(deserialize_with = "bounds::decode_batch")] Vec<ShardId>),
     /// To a node of the caller's lab. The random `uploader_id` identifies the process. Answered by `UploadStatus`.
     UploadStatus {
         uploader_id: u64,
     },
+    /// Asks for a page of the evidence whose ids are not in this sorted list. Answered by `Evidence`.
+    MissingEvidence(#[borsh(deserialize_with = "bounds::decode_inventory")] Vec<Hash>),
 }
 
 /// What a resumption does if a replica is permanently removed, and several branches of the fork may hold saved writes.
@@ -224,13 +232,13 @@ pub enum Response {
     },
     Page(Box<Page>),
     Freshness(Freshness),
-    Routes(Vec<Arc<Succession>>),
-    Membership(Vec<MembershipUpdate>),
-    Evidence(Vec<Evidence>),
+    Routes(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Arc<Succession>>),
+    Membership(#[borsh(deserialize_with = "bounds::decode_update_page")] Vec<MembershipUpdate>),
+    Evidence(#[borsh(deserialize_with = "bounds::decode_payload")] Vec<Evidence>),
     Status(Box<NodeStatus>),
-    Service(Bytes),
+    Service(#[borsh(deserialize_with = "bounds::decode_payload")] Bytes),
     Refused(Refusal),
-    LogPath(Vec<Hash>),
+    LogPath(#[borsh(deserialize_with = "bounds::decode_path")] Vec<Hash>),
     Age {
         counter: Option<Counter>,
         /// The node has run throughout the last `min_age`, so no downtime has lowered `counter`.
@@ -244,7 +252,7 @@ pub enum Response {
     UploadStatus(UploadStatus),
     /// The node's signature on a [`crate::Vote`].
     Vote(crate::Signature),
-    Confirmation(Box<crate::Confirmation>),
+    Confirmation(#[borsh(deserialize_with = "bounds::decode_small")] Box<crate::Confirmation>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -261,8 +269,10 @@ pub struct Page {
     pub head: Option<Arc<CertifiedHead>>,
     pub proof: Proof,
     /// One record per proved entry, in order; for `Content::History`, the links of the chain.
+    #[borsh(deserialize_with = "bounds::decode_page")]
     pub records: Vec<Record>,
     /// Empty unless the watermark's sequence is below the head's.
+    #[borsh(deserialize_with = "bounds::decode_path")]
     pub watermark_path: Vec<Hash>,
     /// The replica's vote at the time that the request arrived; `None` if it has no vote.
     pub freshness: Option<Freshness>,
@@ -272,6 +282,7 @@ pub struct Page {
 pub struct Record {
     pub header: RecordHeader,
     /// `None` if not requested, not retained, or past [`MAX_PAGE_VALUE_BYTES`].
+    #[borsh(deserialize_with = "bounds::decode_large")]
     pub value: Option<Bytes>,
 }
 
@@ -292,7 +303,7 @@ pub struct Freshness {
 #[derive(Clone, Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Refusal {
     #[error("the shard has successors")]
-    Moved(Vec<Arc<Succession>>),
+    Moved(#[borsh(deserialize_with = "bounds::decode_page")] Vec<Arc<Succession>>),
     #[error("the node is not the shard's writer")]
     NotWriter { hint: Option<NodeId> },
     #[error("the node does not hold the shard")]
@@ -300,9 +311,9 @@ pub enum Refusal {
     #[error("the node is catching up")]
     CatchingUp,
     #[error("unavailable: {0}")]
-    Unavailable(String),
+    Unavailable(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the write may still take effect: {0}")]
-    OutcomeUnknown(String),
+    OutcomeUnknown(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the node is overloaded; retry after {retry_after_ms} ms")]
     Overloaded { retry_after_ms: u32 },
     #[error("the node's disk is full")]
@@ -310,11 +321,11 @@ pub enum Refusal {
     #[error("the owner forked the shard")]
     Forked(Evidence),
     #[error("quota exceeded: {0}")]
-    QuotaExceeded(String),
+    QuotaExceeded(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("permission denied: {0}")]
-    PermissionDenied(String),
+    PermissionDenied(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("invalid request: {0}")]
-    Invalid(String),
+    Invalid(#[borsh(deserialize_with = "bounds::decode_medium")] String),
     #[error("the node has level {level}, which lacks this request; upgrade the node")]
     UnknownRequest { level: Level },
 }
