@@ -97,7 +97,7 @@ impl MembershipCheck {
 }
 
 impl Context {
-    /// Returns whether every write needs a check, and not only a new private value.
+    /// Returns whether every running node of the pool checks all writes, and so understands a request with an id.
     pub fn checks_all_writes(&self) -> bool {
         self.membership.get_active_level() >= MEMBERSHIP_CHECK_LEVEL
     }
