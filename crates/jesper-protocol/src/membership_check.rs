@@ -97,8 +97,8 @@ impl MembershipCheck {
 }
 
 impl Context {
-    /// Returns whether every running node of the pool checks all writes, and so understands a request with an id.
-    pub fn checks_all_writes(&self) -> bool {
+    /// Returns whether every replica understands a [`MembershipCheckMessage`]. Otherwise the check uses gossip.
+    pub fn uses_check_messages(&self) -> bool {
         self.membership.get_active_level() >= MEMBERSHIP_CHECK_LEVEL
     }
 
@@ -132,7 +132,7 @@ impl Context {
     }
 
     fn send_check_requests(&mut self, nodes: Vec<NodeId>, is_urgent: bool) {
-        if !self.checks_all_writes() {
+        if !self.uses_check_messages() {
             return self.membership_check.unsent_requests.extend(nodes);
         }
         let lab = self.membership.get_lab(&self.me.node.lab).filter(|_| !nodes.is_empty());

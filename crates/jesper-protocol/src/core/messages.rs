@@ -40,7 +40,7 @@ impl Core {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
             PeerMessage::Gossip(message) => {
                 let may_end_check =
-                    !context.checks_all_writes() && matches!(message, GossipMessage::Summary { .. });
+                    !context.uses_check_messages() && matches!(message, GossipMessage::Summary { .. });
                 self.gossip.handle_message(context, from, message);
                 if may_end_check {
                     self.resume_checked_writes(from);

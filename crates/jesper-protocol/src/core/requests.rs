@@ -332,8 +332,7 @@ impl Core {
 
 /// Refuses a request that may come from a revoked key, unless too few replicas remain to tell. The client repeats it.
 fn require_membership_check(context: &mut Context, descriptor: &Descriptor) -> Result<(), Refusal> {
-    let is_possible = context.checks_all_writes()
-        && REPLICA_COUNT - context.count_retired_replicas(descriptor) + 1 >= QUORUM_SIZE;
+    let is_possible = REPLICA_COUNT - context.count_retired_replicas(descriptor) + 1 >= QUORUM_SIZE;
     if is_possible && !context.poll_membership_check(descriptor) { Err(Refusal::CatchingUp) } else { Ok(()) }
 }
 

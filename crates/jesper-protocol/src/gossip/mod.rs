@@ -114,7 +114,7 @@ impl Gossip {
                 context.add_clock_sample(from, sent_at);
                 fork_time.inspect(|sample| self.compare_fork_time(context, *sample));
                 if is_reply
-                    && !context.checks_all_writes()
+                    && !context.uses_check_messages()
                     && !self.update_reports.own_rotation_holders.contains(&from.lab)
                 {
                     context.membership_check.record_answer_without_id(from);
