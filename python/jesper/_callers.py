@@ -15,6 +15,9 @@ def find_exit_exception() -> BaseException | None:
     if (error := sys.exception()) is None:
         return None
     for frame in iterate_frames():
+        # `asyncio.run` resumes the remaining tasks in an `__exit__`, and their `finally` blocks belong to the program.
+        if frame.f_globals.get("__name__") == "asyncio.runners" and is_exit_method(frame):
+            return None
         if is_exit_method(frame):
             return find_exception_argument(frame)
         if is_leaving_with_block(frame):

@@ -15,7 +15,7 @@ from typing import TypeVar
 
 from jesper._callers import find_aborting_exception, find_exit_exception
 from jesper._decompressors import has_unwound_stream, is_called_by_extension, list_decompressor_calls
-from jesper._duckdb import is_duckdb_aborting
+from jesper._duckdb import is_called_by_duckdb, is_duckdb_aborting
 from jesper._finalizers import count_running_finalizers
 from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer, get_fork_depth
 from jesper._types import BytesLike, Readable
@@ -161,7 +161,7 @@ class ObjectWriter(io.BufferedIOBase):
         self._is_discarded = False
         self._is_aborted = False
         # A context manager can save a file that it has opened itself, such as a report of this exception.
-        self._initial_error = sys.exception()
+        self._initial_errors = (sys.exception(), find_exit_exception())
         # Why the file is not saved, while the program may not have seen the exception.
         self._unreported_reason: str | None = None
         check_at_exit(self)
@@ -227,11 +227,18 @@ class ObjectWriter(io.BufferedIOBase):
             self.discard()
         elif self._failure is None and (error := find_aborting_exception()) is not None:
             self._abort_upload(error)
-        elif self._failure is None and (error := find_exit_exception()) not in (None, self._initial_error):
+        elif self._failure is None and (error := self._find_later_exit_exception()) is not None:
             self._abort_upload(error, can_be_suppressed=True)
         else:
             self._save_contents()
             self._require_not_discarded()
+
+    def _find_later_exit_exception(self) -> BaseException | None:
+        """DuckDB closes only a complete file, which another of its threads can have opened during that `__exit__`."""
+        error = find_exit_exception()
+        if error is None or any(error is initial for initial in self._initial_errors) or is_called_by_duckdb():
+            return None
+        return error
 
     def _has_unsaved_contents(self) -> bool:
         return self._writer is not None

@@ -10,7 +10,9 @@ import subprocess
 import sys
 import weakref
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import fsspec
 import pyarrow
 import pyarrow.csv
@@ -19,6 +21,7 @@ import pyarrow.parquet
 import pytest
 
 import jesper
+from jesper.filesystem import JesperFileSystem
 
 TABLE = pyarrow.table({"value": [1]})
 
@@ -303,6 +306,66 @@ def test_a_context_manager_saves_its_report_of_an_exception(client, root):
     with pytest.raises(KeyError), Reporter():
         raise KeyError
     assert [client.get(f"{root}/{name}").value for name in ["own", "earlier"]] == [b"report"] * 2
+
+
+@pytest.mark.xfail(reason="journal/bugs/handled-parquet-error-exits-with-one.md", raises=AssertionError, strict=True)
+def test_a_handled_error_of_a_parquet_writer_keeps_the_exit_status(client, root):
+    program = (
+        "import pyarrow.parquet; filesystem = fsspec.filesystem('jesper', timeout=60)\n"
+        "try: pyarrow.parquet.write_table(pyarrow.table({'a': [{}]}), sys.argv[1], filesystem=filesystem)\n"
+        "except pyarrow.ArrowNotImplementedError: filesystem.pipe(sys.argv[1], b'new')"
+    )
+    assert run_program(client, f"{root}/a", program) == (b"new", "")
+
+
+def test_a_context_manager_saves_a_report_from_its_own_exception_handler(client, root):
+    class Reporter(contextlib.AbstractContextManager):
+        def __exit__(self, *details):
+            try:
+                raise TimeoutError
+            except TimeoutError:
+                write_data(open_text(f"{root}/a"), "report").close()
+
+    with pytest.raises(KeyError), Reporter():
+        raise KeyError
+    assert client.get(f"{root}/a").value == b"report"
+
+
+def test_a_cancelled_task_saves_its_file_after_an_exception_of_the_main_task(client, root):
+    tasks = []
+
+    async def write_log():
+        file = write_data(open_text(f"{root}/a"), "log")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            file.close()
+
+    async def raise_error():
+        tasks.append(asyncio.create_task(write_log()))
+        await asyncio.sleep(0)
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        asyncio.run(raise_error())
+    assert client.get(f"{root}/a").value == b"log"
+
+
+def test_a_context_manager_saves_a_duckdb_copy_that_another_thread_has_opened(client, root):
+    class WorkerFileSystem(JesperFileSystem):
+        def open(self, *arguments, **options):
+            with ThreadPoolExecutor(1) as executor:
+                return executor.submit(super().open, *arguments, **options).result()
+
+    class Reporter(contextlib.AbstractContextManager):
+        def __exit__(self, *details):
+            connection.execute(f"copy (select 1 as x) to 'jesper://{root}/a.csv'")
+
+    with duckdb.connect(config={"threads": 1, "autoinstall_known_extensions": False}) as connection:
+        connection.register_filesystem(WorkerFileSystem(timeout=60))
+        with pytest.raises(KeyError), Reporter():
+            raise KeyError
+    assert client.get(f"{root}/a.csv").value == b"x\n1\n"
 
 
 @pytest.mark.parametrize(("mode", "prefix"), [("w", ""), ("wb", "b")])

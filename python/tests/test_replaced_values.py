@@ -4,6 +4,7 @@ import contextlib
 import io
 import itertools
 import pickle
+import sys
 import threading
 import types
 from concurrent.futures import ThreadPoolExecutor
@@ -155,6 +156,17 @@ def test_an_idle_thread_fails_no_later_query(client, root, method):
             client.put(path, encode_parquet(rows))
             assert list_column(run_query(connection, "x")) == list(rows)
     assert len(thread_ids) == 2
+
+
+@pytest.mark.parametrize("columns", ["count(*)", "max(x)"])
+def test_a_query_without_a_scan_fails_no_later_query_of_its_loop(client, root, columns):
+    path, results, trace_function = f"{root}/a.parquet", [], sys.gettrace()
+    with connect(fsspec.filesystem("jesper", timeout=60)) as connection:
+        for rows, selection in [(OLD_ROWS, columns), (NEW_ROW_SETS["longer"], "sum(x)")]:
+            client.put(path, encode_parquet(rows))
+            results.append(connection.execute(f"select {selection} from 'jesper://{path}'").fetchall())
+    assert results[1] == [(sum(NEW_ROW_SETS["longer"]),)]
+    assert sys.gettrace() is trace_function
 
 
 def test_a_dataset_stays_on_its_version(client, root):

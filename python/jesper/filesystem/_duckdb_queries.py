@@ -88,13 +88,28 @@ class QueryVersions:
 
 
 def identify_duckdb_call() -> object:
-    """Returns a value that is equal only for calls from one instruction of one frame, or None without a caller."""
+    """Returns a value that is equal only within one call from Python into DuckDB, or None without a caller."""
     callers = (frame for frame in iterate_frames() if get_package(frame) not in ("fsspec", "jesper"))
     if (frame := next((frame for frame in callers if frame.f_code.co_name != "glob"), None)) is None:
         return None
     # A later frame can have the same `id`, and a reference to this one would keep its variables alive.
-    frame.f_trace = frame.f_trace or (lambda *arguments: None)
+    frame.f_trace = frame.f_trace or CallMarker()
+    if isinstance(frame.f_trace, CallMarker) and sys.gettrace() is None:
+        sys.settrace(ignore_trace_event)
     return describe_call(frame)
+
+
+class CallMarker:
+    """A frame's trace function until its next line, so that each iteration of a loop is another call."""
+
+    def __call__(self, frame: FrameType, event: str, argument: object) -> None:
+        frame.f_trace = None
+        if sys.gettrace() is ignore_trace_event:
+            sys.settrace(None)
+
+
+def ignore_trace_event(frame: FrameType, event: str, argument: object) -> None:
+    """Python calls a frame's trace function only while its thread has one too."""
 
 
 def describe_call(frame: FrameType) -> object:
