@@ -145,6 +145,14 @@ def check_rolling_upgrade(upgrade: Upgrade) -> None:
         with ThreadPoolExecutor(len(LABS)) as executor:
             list(executor.map(write_and_read, LABS, [key] * len(LABS)))
 
+    # A scheduler of the old release must not leave outputs that later count as a failed reproduction.
+    submit = "--timeout 60s job submit --wait"
+    old.run_command(f"{submit} --name count --array 0-2 --wrap 'echo $JESPER_TASK_COUNT'")
+    new.run_command("--timeout 60s job export count -o count.toml")
+    repeat_subset = f"{submit} count.toml --array 1"
+    result = new.try_command(repeat_subset, "lab-01")
+    assert result.returncode == 2 and b"until level 6 is active" in result.stderr, result
+
     nodes = [row["node"] for row in old.read_rows("node list")]
     random.shuffle(nodes)
     for node in nodes:
@@ -159,6 +167,8 @@ def check_rolling_upgrade(upgrade: Upgrade) -> None:
     assert new.read_rows("status")[0]["active_level"] == level
     restart_node(new, nodes[1], "activated")
     upgrade.assert_nothing_lost()
+    wait_until("lab-01 knows the activation", lambda: new.read_rows("status", "lab-01")[0]["active_level"] == level)
+    new.run_command(repeat_subset, "lab-01")
 
     new.run_command("dev down --dir pool")
     data_directory = new.get_node_directory(nodes[0]) / "data"
@@ -192,7 +202,7 @@ def main() -> None:
             check_partial_upgrade(upgrade)
     if arguments.check == "rolling":
         print("Upgrade node by node without a refusal, return of one node, and activation")
-        with start_old_pool(*binaries) as upgrade:
+        with start_old_pool(*binaries, "--allow-native") as upgrade:
             check_rolling_upgrade(upgrade)
 
 

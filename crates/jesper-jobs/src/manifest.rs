@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Client, ReadAddress, ReadOptions, VersionState};
-use jesper_types::JobId;
+use jesper_types::{JobId, Level};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -22,6 +22,8 @@ const MAX_SHOWN_DIFFERENCES: usize = 20;
 /// In a job that repeats only some tasks of an exported one, this variable holds that job's array. It is part of the
 /// id. The scheduler removes it, and the tasks' variables describe that array.
 const ARRAY_VARIABLE: &str = "JESPER_EXPORTED_ARRAY";
+/// A scheduler of an earlier level passes [`ARRAY_VARIABLE`] on, and its results would stay under the job's id.
+pub(crate) const ARRAY_VARIABLE_LEVEL: Level = 6;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -170,6 +172,14 @@ impl JobClient {
         let differences = self.compare_outputs(id, manifest).await?;
         if !differences.is_empty() {
             let shown = differences[..differences.len().min(MAX_SHOWN_DIFFERENCES)].join("\n");
+            let mut spec = self.store.read_pinned_spec(id).await?;
+            if manifest.create_array_variable(Some(&spec.array))?.is_some()
+                && spec.definition.take_exported_array().is_none()
+            {
+                return Err(JobError::Invalid(format!(
+                    "cannot compare the outputs: until level {ARRAY_VARIABLE_LEVEL} is active, tasks see the task count and bounds of --array, not those of the exported job; repeat the job without --array\n{shown}"
+                )));
+            }
             return Err(JobError::Mismatch(format!(
                 "{} outputs differ from those of the exported job:\n{shown}",
                 differences.len()

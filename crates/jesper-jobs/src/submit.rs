@@ -16,6 +16,7 @@ use crate::{
     fetch_penalized_labs, fetch_tally, fetch_tiers,
     files::{PredecessorFiles, resolve_output_prefix},
     inputs::{InputSelection, PinnedInputs, create_pinned_file, decode_file_name},
+    manifest::ARRAY_VARIABLE_LEVEL,
     program::{convert_script, convert_script_file, describe_file_error, detect_runtime, open_regular_file},
     run_blocking,
     spec::{AcceptancePolicy, Deferral, JobSpec, SpecExtension},
@@ -130,7 +131,8 @@ pub(crate) async fn prepare_job(
             AcceptancePolicy::Validator(builder.add_program(&ProgramSource::File(path.clone()), &[]).await?)
         }
     };
-    let array_variable = match &request.manifest {
+    let active_level = store.client.records().get_membership().get_active_level();
+    let array_variable = match request.manifest.as_ref().filter(|_| active_level >= ARRAY_VARIABLE_LEVEL) {
         Some(manifest) => manifest.create_array_variable(request.array.as_ref())?,
         None => None,
     };

@@ -16,7 +16,7 @@ from regressions.harness.pipelines import (
     submit_job,
     wait_until_ended,
 )
-from regressions.harness.support import require_within
+from regressions.harness.support import require_within, wait_until
 
 FILE_COUNT = 1000
 PREFIX = "lab-00:work/run/"
@@ -65,6 +65,22 @@ def test_interrupted_cancellation_is_final(is_control):
         require_within(lambda: has_empty_queue(pool), JOB_TIMEOUT_SECONDS, "both jobs to leave the queue")
         assert finish_paused_command(command) == 0
         assert [get_job_status(pool, name)["state"] for name in ("first", "second")] == ["cancelled", "failed"]
+
+
+def test_interrupted_cancel_keeps_running(is_control):
+    """The command stops between its two writes, and no task ends. With --control it makes both."""
+    with start_job_pool() as pool:
+        submit_job(pool, "slow", "sleep 3000", "--verify=none")
+        is_running = lambda: get_job_status(pool, "slow").get("running_count") == 1
+        require_within(is_running, JOB_TIMEOUT_SECONDS, "the task's start")
+        command = start_paused_command(
+            pool, "after-job-cancellation", "job", "cancel", "slow", config=pool.create_client("lab-00")
+        )
+        if is_control:
+            finish_paused_command(command)
+        assert wait_until(lambda: has_empty_queue(pool), JOB_TIMEOUT_SECONDS), "the cancelled job still runs"
+        assert finish_paused_command(command) == 0
+        assert get_job_status(pool, "slow")["state"] == "cancelled"
 
 
 def test_cancellation_at_quota_stops_job(is_control):

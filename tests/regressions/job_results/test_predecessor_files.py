@@ -72,6 +72,25 @@ def test_submission_reads_files_of_another_job(is_control):
         assert pool.run_checked("job", "results", "reduce", is_json=False).stdout == "map\nnested\n"
 
 
+def test_successor_ignores_copied_edit(is_control):
+    """A copy and a restoration keep the attributes of a job's file. With --control the user puts the same values."""
+    with start_job_pool() as pool:
+        submit_job(pool, "old", "echo old > value", "--array=0-3", PREFIX_FLAG, "--wait")
+        submit_job(pool, "map", "echo map > value", "--array=0-3", PREFIX_FLAG, "--wait")
+        submit_job(pool, "fix", "echo fix > value", "--output-prefix=lab-00:work/fix/", "--wait")
+        # This resubmission is no edit, although the client writes it.
+        submit_job(pool, "old", "echo old > value", "--array=0-3", PREFIX_FLAG, "--wait")
+        if is_control:
+            pool.save_value("lab-00:work/out/1/value", "fix\n")
+            pool.save_value("lab-00:work/out/2/value", "old\n")
+        else:
+            pool.run_checked("cp", "lab-00:work/fix/0/value", "lab-00:work/out/1/value")
+            pool.run_checked("rm", "lab-00:work/out/2/value")
+            pool.run_checked("restore", "lab-00:work/out/2/value", "--version=1")
+        submit_job(pool, "reduce", "cat /input/*/value", "--after=map", "--input=lab-00:work/out/", "--wait")
+        assert pool.run_checked("job", "results", "reduce", is_json=False).stdout == "map\nfix\nold\nmap\n"
+
+
 def check_inputs_are_refused(is_control, names):
     with start_job_pool() as pool:
         for name in [names[0], "c/d" if is_control else names[1]]:

@@ -32,6 +32,8 @@ const HASH_ATTRIBUTE: &str = "job-file-blake3";
 const JOB_ATTRIBUTE: &str = "job-id";
 /// The system attribute with the length of that job's output prefix, without its namespace.
 const PREFIX_LENGTH_ATTRIBUTE: &str = "job-prefix-length";
+/// The system attribute that identifies the key and the version that a job wrote. A copy keeps it, and so differs from it.
+const VERSION_ATTRIBUTE: &str = "job-file-version";
 const MAX_CONCURRENT_FILES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -201,6 +203,11 @@ impl JobStore {
 /// An append can keep the attributes of the value that it extends.
 pub(crate) fn has_hash_and_size(info: &ObjectInfo, hash: &Hash, size: u64) -> bool {
     info.size == size && info.metadata.system.get(HASH_ATTRIBUTE) == Some(&hex::encode(hash))
+}
+
+/// Returns the value of [`VERSION_ATTRIBUTE`].
+fn hash_key_version(key: &Key, version: u64) -> String {
+    hex::encode(&blake3::hash(&encode(&(key, version))).as_bytes()[..16])
 }
 
 fn get_saving_job(info: &ObjectInfo) -> Option<JobId> {

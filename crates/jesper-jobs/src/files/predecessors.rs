@@ -7,8 +7,8 @@ use jesper_client::{Client, ObjectInfo, ReadAddress, format_key};
 use jesper_types::{JobId, Key, KeyRange};
 
 use super::{
-    HASH_ATTRIBUTE, MAX_CONCURRENT_FILES, PREFIX_LENGTH_ATTRIBUTE, SavedFile, get_saving_job,
-    has_hash_and_size, have_common_keys,
+    HASH_ATTRIBUTE, MAX_CONCURRENT_FILES, PREFIX_LENGTH_ATTRIBUTE, SavedFile, VERSION_ATTRIBUTE,
+    get_saving_job, has_hash_and_size, hash_key_version, have_common_keys,
 };
 use crate::{JobClient, JobError, Result, inputs::InputSelection, store::JobStore};
 
@@ -90,7 +90,7 @@ impl PredecessorFiles {
         for (key, files) in self.files.iter().filter(|(key, _)| range.contains(key.as_bytes())) {
             if infos.get(key).is_some_and(|info| {
                 files.iter().any(|file| has_hash_and_size(info, &file.hash, file.size))
-                    || (self.accepts_edits && !is_job_file(info))
+                    || (self.accepts_edits && is_user_version(info))
             }) {
                 continue;
             }
@@ -135,4 +135,11 @@ impl PredecessorFiles {
 
 fn is_job_file(info: &ObjectInfo) -> bool {
     info.metadata.system.contains_key(HASH_ATTRIBUTE)
+}
+
+/// Returns whether a user has written this version, also as a copy or a restoration of a job's file.
+fn is_user_version(info: &ObjectInfo) -> bool {
+    let saved_version = info.metadata.system.get(VERSION_ATTRIBUTE);
+    !is_job_file(info)
+        || saved_version.is_some_and(|hash| *hash != hash_key_version(info.key(), info.header.version))
 }

@@ -8,7 +8,7 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use super::{
     ArchivedFile, HASH_ATTRIBUTE, JOB_ATTRIBUTE, MAX_CONCURRENT_FILES, PREFIX_LENGTH_ATTRIBUTE, SavedFile,
-    get_saving_job,
+    VERSION_ATTRIBUTE, get_saving_job, hash_key_version,
 };
 use crate::{
     JobError, Result,
@@ -76,7 +76,7 @@ impl<'a> FileWriter<'a> {
             } else if self.can_keep_version(&state).await? {
                 state.version
             } else {
-                Box::pin(self.copy_file(&file, Condition::Version(state.version))).await?
+                Box::pin(self.copy_file(&file, state.version)).await?
             };
             Ok(Some(SavedFile { version, ..file }))
         });
@@ -88,11 +88,16 @@ impl<'a> FileWriter<'a> {
     /// which fails a put that the other job has already decided on.
     pub async fn restore_files(&self, files: Vec<SavedFile>, has_superseded_job: bool) -> Result<()> {
         let restore_file = |file: SavedFile| async move {
-            let state = self.read_key_state(&file.key, &file.hash, file.size).await?;
-            if has_superseded_job || !self.can_keep_version(&state).await? {
-                Box::pin(self.copy_file(&file, Condition::Always)).await?;
+            loop {
+                let state = self.read_key_state(&file.key, &file.hash, file.size).await?;
+                if !has_superseded_job && self.can_keep_version(&state).await? {
+                    return Ok(());
+                }
+                match Box::pin(self.copy_file(&file, state.version)).await {
+                    Err(error) if error.is_conflict() => {}
+                    result => return result.map(drop),
+                }
             }
-            Ok(())
         };
         stream::iter(files).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_FILES, restore_file).await
     }
@@ -149,7 +154,7 @@ impl<'a> FileWriter<'a> {
             return Err(JobError::Unavailable(format!("task {index} has ended on another node")));
         }
         jesper_types::test_hooks::reach_pause_point("before-job-file-put");
-        let options = self.create_options(&file.hash, Condition::Version(state.version));
+        let options = self.create_options(&file.key, &file.hash, state.version);
         Ok(self
             .store
             .client
@@ -159,8 +164,8 @@ impl<'a> FileWriter<'a> {
             .version)
     }
 
-    async fn copy_file(&self, file: &SavedFile, condition: Condition) -> Result<u64> {
-        let options = self.create_options(&file.hash, condition);
+    async fn copy_file(&self, file: &SavedFile, replaced_version: u64) -> Result<u64> {
+        let options = self.create_options(&file.key, &file.hash, replaced_version);
         let staged = self.store.open_file(file).await?.stage_copy(&file.key, &options).await?;
         Ok(staged.commit(options).await?.header.version)
     }
@@ -174,12 +179,14 @@ impl<'a> FileWriter<'a> {
         Ok(files.is_some() || queue.is_none())
     }
 
-    fn create_options(&self, hash: &Hash, condition: Condition) -> PutOptions {
+    fn create_options(&self, key: &Key, hash: &Hash, replaced_version: u64) -> PutOptions {
         let attributes = [
             (HASH_ATTRIBUTE, hex::encode(hash)),
             (JOB_ATTRIBUTE, self.job.to_string()),
             (PREFIX_LENGTH_ATTRIBUTE, self.prefix.name().len().to_string()),
+            (VERSION_ATTRIBUTE, hash_key_version(key, replaced_version + 1)),
         ];
+        let condition = Condition::Version(replaced_version);
         let system = attributes.map(|(name, value)| (name.into(), value)).into();
         PutOptions { condition, metadata: Metadata { system, ..Default::default() }, ..Default::default() }
     }

@@ -22,6 +22,8 @@ use crate::{
 
 /// A queue record is kept this long for the summary of its submission, which is written after it.
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A running job reads its summary this often, because a cancellation can be interrupted before it dequeues the job.
+const SUMMARY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_FILE_SAVES: usize = 64;
 
 /// The state that a job's tasks share.
@@ -248,9 +250,24 @@ async fn list_accepted_tasks(
 /// No task runs after it has returned.
 async fn run_tasks(run: &Arc<JobRun>, finished: HashSet<u32>) -> Result<(), JobAbort> {
     let mut tasks = JoinSet::new();
-    let result = spawn_tasks(run, finished, &mut tasks).await;
+    let result = tokio::select! {
+        result = spawn_tasks(run, finished, &mut tasks) => result,
+        () = wait_for_summary_change(run) => Err(JobAbort("the job has ended, or was submitted again".into())),
+    };
     tasks.shutdown().await;
     result
+}
+
+async fn wait_for_summary_change(run: &JobRun) {
+    let key = JobRecord::Summary(run.id).to_key();
+    loop {
+        tokio::time::sleep(SUMMARY_POLL_INTERVAL).await;
+        if let Ok(Some(info)) = Box::pin(run.scheduler.store.find_info(&key)).await
+            && info.header.version != run.summary_version
+        {
+            return;
+        }
+    }
 }
 
 async fn spawn_tasks(
