@@ -79,7 +79,7 @@ def test_interrupted_cancel_keeps_running(is_control):
         if is_control:
             finish_paused_command(command)
         assert wait_until(lambda: has_empty_queue(pool), JOB_TIMEOUT_SECONDS), "the cancelled job still runs"
-        assert finish_paused_command(command) == 0
+        assert finish_paused_command(command) == 0, (command.returncode, command.communicate())
         assert get_job_status(pool, "slow")["state"] == "cancelled"
 
 
