@@ -247,13 +247,14 @@ def test_a_closed_file_is_saved_without_a_message(client, root, program):
     [
         "file = open_file('wb'); file.write(b'new'); file.discard()",
         "file = open_cached('r+b'); file.read()",
+        "file = open_cached('r+'); file.read()",
         "with contextlib.suppress(KeyError), open_file() as file: file.writelines(generate_rows())",
         "with contextlib.suppress(KeyError), open_file() as file:\n with SuppressingManager(file): 1 / 0\n {}['a']",
         "import duckdb; duckdb.register_filesystem(fsspec.filesystem('jesper', timeout=60))\n"
         + "rows = \"select case when i < 900000 then i else error('row') end from range(1000000) t(i)\"\n"
         + "with contextlib.suppress(duckdb.Error): duckdb.sql(f\"copy ({rows}) to 'jesper://{sys.argv[1]}.csv'\")",
     ],
-    ids=["discard", "unmodified", "handled_exception", "own_with_block", "failed_copy"],
+    ids=["discard", "unmodified", "unmodified_text", "handled_exception", "own_with_block", "failed_copy"],
 )
 def test_a_file_that_is_discarded_on_purpose_keeps_the_exit_status(client, root, program):
     assert run_program(client, f"{root}/a", program) == (b"old", "")

@@ -80,13 +80,24 @@ class LocalWriter(TransactionalWriter):
         """A text wrapper or a compressor can hold bytes that it has not written yet."""
         if not super()._has_unsaved_contents():
             return False
-        if self._unmodified_digest is None or self.compressor is not None or list_text_wrappers(self):
+        if self._unmodified_digest is None or self.compressor is not None or not self._flush_text_wrappers():
             return True
         if self._file.closed:
             return False
         # At exit, a temporary `cache_storage` has been removed already.
         self._file.seek(0)
         return self._unmodified_digest != hashlib.file_digest(self._file, "sha256").digest()
+
+    def _flush_text_wrappers(self) -> bool:
+        """Moves their pending bytes to the local file. Returns false if one has another layer below it, or fails."""
+        try:
+            for wrapper in list_text_wrappers(self):
+                if wrapper.buffer is not self:
+                    return False
+                wrapper.flush()
+        except (OSError, ValueError):
+            return False
+        return True
 
     def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
         if view.nbytes:

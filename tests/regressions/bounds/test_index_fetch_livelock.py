@@ -14,7 +14,8 @@ from regressions.harness.network_faults import change_lab_bandwidth, limit_lab_b
 from regressions.harness.pool import Pool
 
 PREFIX_COUNT, RECORDS_PER_PREFIX, OUTAGE_SECONDS = 7, 8000, 80
-MIN_MISSING_RECORD_COUNT = 40_000
+# The other node writes up to two shards of its own, which hold 17,000 records if the splits were late.
+MIN_MISSING_RECORD_COUNT = 36_000
 
 
 class IndexAlreadyCopied(Exception):
