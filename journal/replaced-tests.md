@@ -62,4 +62,4 @@ The authors listed their changes. A second reader, a model that had not made the
 | `test_a_text_file_repeats_its_failures`, a test of S3's `test_snapshots.py` | A purged value and a deleted snapshot are not reported as absent | Accepted, stricter |
 | `retirements_restore_the_quorum_after_most_labs_are_destroyed`, `test_rebooted_survivors_stall_forced_seal` | They pass `--without-quorum`, and the first asserts the refusal without it | Accepted |
 | `a_repeated_revocation_needs_a_quorum_of_labs_but_a_retirement_does_not` | It passes `--without-quorum` | The flag is right, but the test no longer covers a retirement without it during an outage |
-| `test_index_fetch_livelock` | Its set-up requires 36,000 missing records, not 40,000, which [late splits](bugs/index-test-misses-its-trigger.md) prevented | Pending |
+| `test_index_fetch_livelock` | Its set-up requires 36,000 missing records, not 40,000, which [late splits](bugs/index-test-misses-its-trigger.md) prevented | Accepted: a copied shard is still rejected, and the bug showed in 4 of 20 runs |
