@@ -14,7 +14,7 @@ from regressions.harness.network_faults import change_lab_bandwidth, limit_lab_b
 from regressions.harness.pool import Pool
 
 PREFIX_COUNT, RECORDS_PER_PREFIX, OUTAGE_SECONDS = 7, 8000, 80
-# The other node writes up to two shards of its own, which hold 17,000 records after late splits. 3,000 more are a margin.
+# After late splits, the other node holds 17,000 records in two shards of its own. 3,000 more are a margin.
 MIN_MISSING_RECORD_COUNT = 36_000
 
 
